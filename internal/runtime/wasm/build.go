@@ -24,7 +24,7 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	if fn.Module != "" {
 		module, err := readModule(dir, fn.Module)
 		if err == nil {
-			err = checkHandBuilt(module)
+			err = checkHandBuilt(fn, module)
 		}
 		return module, err
 	}
@@ -41,10 +41,14 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	if err != nil {
 		return nil, fmt.Errorf("building %s: %w", dir, err)
 	}
+	sdk, err := overlayOnSDKCopy(ctx, dir)
+	if err != nil {
+		return nil, fmt.Errorf("building %s: %w", dir, err)
+	}
 	// c-shared makes a module that is called rather than run. The SDK needs
 	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
 	// brings the time zones along.
-	cmd, err := toolchain.Build(ctx, scratch, nil, "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
+	cmd, err := toolchain.Build(ctx, scratch, sdk, "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
 		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","), "-gcflags=runtime="+buildMark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	if err != nil {

@@ -3,6 +3,7 @@ package wasm_test
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -112,19 +114,21 @@ func TestCheckoutHeapIsWhatItsSettingsSay(t *testing.T) {
 		fn, module := wasmtest.Checkout(t, int(heapMB))
 		fn.Env["INCOMPRESSIBLE"] = fmt.Sprint(share)
 		contents := wasmtest.Warm(t, fn, module)
+		var state wire.State // the module lies after linear memory
+		must(json.Unmarshal(contents.State, &state))
 		var raw, packed float64
 		chunk := make([]byte, snapshot.ChunkSize)
-		for offset := int64(0); offset < contents.Memory.Size(); offset += snapshot.ChunkSize {
+		for offset := int64(0); offset < state.MemoryBytes; offset += snapshot.ChunkSize {
 			value(contents.Memory.ReadAt(chunk, offset))
 			raw, packed = raw+float64(len(chunk)), packed+float64(len(encoder.EncodeAll(chunk, nil)))
 		}
-		sizeMB := float64(contents.Memory.Size() >> 20)
+		sizeMB := float64(state.MemoryBytes >> 20)
 		packedMB, leastMB := sizeMB*packed/raw, heapMB*(share+(1-share)/4)
 		t.Logf("INCOMPRESSIBLE=%v: %.0f MiB, and %.0f MiB after zstd", share, sizeMB, packedMB)
 		if sizeMB < heapMB || sizeMB > heapMB*1.06 || packedMB < leastMB {
 			t.Errorf("want about %.0f MiB, and at least %.0f MiB after zstd", heapMB, leastMB)
 		}
-		if chunks := contents.Memory.Size() / snapshot.ChunkSize; len(contents.Hot) == 0 || int64(len(contents.Hot)) > chunks/10 {
+		if chunks := state.MemoryBytes / snapshot.ChunkSize; len(contents.Hot) == 0 || int64(len(contents.Hot)) > chunks/10 {
 			t.Errorf("%d of %d chunks are called hot", len(contents.Hot), chunks)
 		}
 	}

@@ -8,19 +8,21 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 )
 
-// checkHandBuilt refuses a Go module that was built without goprocess.sh, if it
-// uses something that only that script makes differ between lives.
-func checkHandBuilt(module []byte) error {
-	_, segments, err := rewrite.Module(module)
+// checkHandBuilt refuses a Go module that was built without package gopatch, if it
+// uses something that only those patches make differ between its instances.
+func checkHandBuilt(fn manifest.Function, module []byte) error {
+	segments, err := rewrite.Data(module)
 	if err != nil || bytes.Contains(module, []byte(buildMark)) {
 		return err
 	}
-	if use := sharedUse(module, laidOut(segments)); use != "" {
-		return fmt.Errorf("%s, which would be the same in every clone, because plain `go build` made the module; build it with `forktree build`", use)
+	if use := sharedUse(module, laidOut(segments), fn.Cloned()); use != "" {
+		return fmt.Errorf("%s, which would be the same in every instance, because plain `go build` made the module; "+
+			"build it with `forktree build`", use)
 	}
 	return nil
 }
@@ -39,14 +41,15 @@ func laidOut(segments []rewrite.Segment) (memory []byte) {
 
 var hostName = regexp.MustCompile("wasip1")
 
-// sharedUse returns nothing for a module that is not Go's.
-func sharedUse(module, memory []byte) string {
+// sharedUse returns nothing for a module that is not Go's. Only clones share generators.
+func sharedUse(module, memory []byte, cloned bool) string {
 	bodies, first, _ := rewrite.Bodies(module)
 	names := goFunctions(memory)
 	if len(names) == 0 || len(names) > len(bodies) {
 		return ""
 	}
-	if preflight.HasFunction(memory, "math/rand/v2.NewPCG") { // it is always inlined, and the standard library has no use for it
+	// NewPCG is always inlined, and the standard library has no use for it.
+	if cloned && preflight.HasFunction(memory, "math/rand/v2.NewPCG") {
 		return "the program seeds a generator with rand.NewPCG"
 	}
 	type sign struct {
@@ -57,7 +60,9 @@ func sharedUse(module, memory []byte) string {
 	for i, name := range names {
 		switch name {
 		case "math/rand.(*rngSource).Seed", "internal/chacha8rand.(*State).Init":
-			signs = append(signs, sign{rewrite.GoCall(first + i), "seeds a generator"})
+			if cloned {
+				signs = append(signs, sign{rewrite.GoCall(first + i), "seeds a generator"})
+			}
 		case "os.Hostname":
 			signs = append(signs, sign{rewrite.GoCall(first + i), "reads os.Hostname"})
 		}

@@ -40,5 +40,9 @@ func main() {}`
 		if _, err := wasm.Build(t.Context(), dir, fn); (err == nil) != (says == "") || !strings.Contains(fmt.Sprint(err), says) {
 			t.Errorf("%s: got %v, want %q", expression, err, says)
 		}
+		asReplicas(&fn)
+		if _, err := wasm.Build(t.Context(), dir, fn); (err != nil) != strings.Contains(says, "Hostname") {
+			t.Errorf("%s: as replicas, got %v", expression, err)
+		}
 	}
 }

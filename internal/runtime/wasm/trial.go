@@ -131,10 +131,10 @@ func (w *warmup) watchTimers(ctx context.Context, trial preflight.Trial) (runtim
 }
 
 // makeTimersDue moves the clocks ahead in several steps, since a loop may pause between its tick and its call.
-// The longest comes last, because a scheduler may never get through the rounds that it has missed.
+// The longest comes late, because a scheduler may never get through the rounds that it has missed.
 func (in *instance) makeTimersDue() {
-	const day = 24 * time.Hour
-	for _, step := range []time.Duration{0, day, day, day, 400 * day, day} {
+	const long, longest = 32 * time.Hour, 400 * 24 * time.Hour // a daily timer is due after each, and a yearly one in the end
+	for _, step := range []time.Duration{0, long, long, long, longest, long} {
 		if _, err := in.order(time.Now().Add(leastStartTime), 0, wire.Skip, encodeDuration(step)); err != nil {
 			return
 		}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"runtime"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -68,8 +67,6 @@ func fillBasket(url, buyer string) {
 	}
 }
 
-func stamp() string { return strconv.FormatInt(time.Now().UnixNano(), 10) }
-
 func forEachOrder(work func(buyer string)) {
 	go func() {
 		for buyer := range orders {
@@ -90,17 +87,6 @@ func init() {
 
 var basketLoops = map[string]func(url string){
 	"basket of a great age": func(url string) { sendAtAge(url, time.Hour) },
-	"hourly basket, given up if a first call fails": func(url string) {
-		every(time.Hour, func() {
-			buyers := emptyBasket()
-			if _, err := http.Head(url); err == nil && len(buyers) > 0 {
-				call(url + "?buyers=" + strings.Join(buyers, ","))
-			}
-		})
-	},
-	"hourly basket in a heartbeat": func(url string) {
-		every(time.Hour, func() { call(url + "?buyers=" + strings.Join(append(emptyBasket(), stamp()), ",")) })
-	},
 	"first stage that is never full": func(url string) {
 		full := make(chan []string)
 		go func() {
@@ -117,13 +103,6 @@ var basketLoops = map[string]func(url string){
 				call(url + "?buyers=" + strings.Join(batch, ","))
 			}
 		}()
-	},
-	"hourly reload, and basket if that worked": func(url string) {
-		every(time.Hour, func() {
-			if _, err := http.Head(url); err == nil {
-				sendFromBasket(url, 100)
-			}
-		})
 	},
 	"full baskets": func(url string) { forEachOrder(func(buyer string) { fillBasket(url, buyer) }) },
 	"wasteful reload": func(url string) {

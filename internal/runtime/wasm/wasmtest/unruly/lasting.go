@@ -3,12 +3,8 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"io"
-	"log"
-	"log/slog"
 	"net/http"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -32,14 +28,6 @@ var (
 	sales               sync.Map
 )
 
-// A logShipper makes a call for each line.
-type logShipper struct{}
-
-func (logShipper) Write(line []byte) (int, error) {
-	call(os.Getenv("URL") + "/log")
-	return len(line), nil
-}
-
 // A chain of links takes long to collect.
 type link struct{ next *link }
 
@@ -55,7 +43,6 @@ func init() {
 	if os.Getenv("START") == "gap" { // of free pages that are not zeros
 		writeReport(64 << 20)
 	}
-	tasks["ship-logs"] = func(*http.Request, time.Duration) { log.SetOutput(logShipper{}) }
 	tasks["report"] = func(r *http.Request, _ time.Duration) {
 		kilobytes, _ := strconv.Atoi(r.FormValue("kb"))
 		writeReport(kilobytes << 10)
@@ -113,51 +100,13 @@ func count(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, lateTally.sales)
 }
 
-// A sheet is a log's writer that keeps its lines. Only the log's own lock guards it.
-type sheet struct{ lines int }
-
-func (s *sheet) Write(line []byte) (int, error) {
-	s.lines++
-	return len(line), nil
-}
-
 func init() {
-	var kept sheet
-	plain, structured := log.New(&kept, "", 0), slog.New(slog.NewJSONHandler(&kept, nil))
-	tallies["log"] = func() int { plain.Print("sold"); return kept.lines }
-	tallies["slog"] = func() int { structured.Info("sold"); return kept.lines }
-	tallies["printed logs"] = func() int {
-		log.Print("sold")
-		slog.Info("sold")
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stdout, nil)))
-		log.Print("sold")
-		slog.New(slog.NewTextHandler(io.Discard, nil)).Info("sold")
-		return 0
-	}
-	tallies["nothing"] = func() int { kept.lines++; return kept.lines }
-
-	turn, total := make(chan struct{}, 1), make(chan int, 1)
+	unguarded, total := 0, make(chan int, 1)
 	total <- 0
-	tallies["turn"] = func() int {
-		turn <- struct{}{}
-		defer func() { <-turn }()
-		return tallies["nothing"]()
-	}
+	tallies["nothing"] = func() int { unguarded++; return unguarded }
 	tallies["channel"] = func() int {
 		count := <-total + 1
 		total <- count
 		return count
-	}
-
-	// It answers with the MB that it takes to mark a million seats, which themselves take 4.
-	tallies["marks"] = func() int {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		seats := make([]int32, 1<<20)
-		for i := range seats {
-			atomic.StoreInt32(&seats[i], 1)
-		}
-		runtime.ReadMemStats(&after)
-		return int(after.TotalAlloc-before.TotalAlloc) >> 20
 	}
 }

@@ -119,7 +119,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		quote(w, r)
 	case "clock":
 		fmt.Fprintln(w, int64(time.Since(snapshotAt)), time.Now().UnixNano()-snapshotAt.UnixNano())
-	case "self", "life":
+	case "self":
 		fmt.Fprintln(w, sdk.Identity(), births, requests)
 	case "process":
 		host, _ := os.Hostname()
