@@ -326,6 +326,16 @@ func TestCollectionsFetchNoneOfTheSnapshotsObjects(t *testing.T) {
 	}
 }
 
+func TestRefreshOfAFewValuesCollectsNothing(t *testing.T) {
+	t.Parallel()
+	fn, module := heapFunction(t, 8)
+	s := newSubject(t, fn, module)
+	before, after := count(t, s.clone(t), "cycles"), count(t, s.refreshed(t, "put 0 0 1").clone(t), "cycles")
+	if after != before {
+		t.Errorf("there were %d cycles, each of which changes pages all over the image", after-before)
+	}
+}
+
 func TestCloneWithLittleLiveDataKeepsToItsBudget(t *testing.T) {
 	t.Parallel()
 	fn, module := heapFunction(t, 128)
@@ -345,6 +355,17 @@ func TestCloneWithLittleLiveDataKeepsToItsBudget(t *testing.T) {
 		eventually(t, "it has given back what one request needed", isWithin)
 	}
 	wantFrozen(t, clone, true)
+}
+
+func TestQuietReplicaGivesBackWhatItsStartMade(t *testing.T) {
+	t.Parallel()
+	fn, module := heapFunction(t, 128)
+	replica := newSubject(t, fn, module).startCold(t)
+	full := privateMB(t, replica.PID())
+	if _, err := tryCommands(replica, "table 0", "hurry", "garbage 200 1000"); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "it has given its table back", func() bool { return raceDetector || privateMB(t, replica.PID()) < full-80 })
 }
 
 // fullFunction has room for its table twice, as a server that replaces it would need, but not three times.

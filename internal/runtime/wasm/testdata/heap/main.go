@@ -24,6 +24,12 @@ var oldPages [1 << 16]byte
 //go:linkname oldPointerPages runtime.oldPointerPages
 var oldPointerPages [1 << 16]byte
 
+//go:linkname freeze runtime.forktreeFreeze
+var freeze func()
+
+//go:linkname forcedCyclePeriod runtime.forcegcperiod
+var forcedCyclePeriod time.Duration
+
 type row struct {
 	key   string
 	above *row
@@ -57,6 +63,7 @@ func init() {
 	lastLink = new(link)
 	makeHolders()
 	makeOwners()
+	sdk.BeforeSnapshot(allocateAfterTheFreeze)
 	sdk.OnRefresh(func(input []byte) error { obey(io.Discard, input); return nil })
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		commands, _ := io.ReadAll(r.Body)
@@ -65,6 +72,17 @@ func init() {
 }
 
 func main() {}
+
+// allocateAfterTheFreeze leaves old objects that point to young ones from pages that no clone has written.
+func allocateAfterTheFreeze() {
+	original := freeze
+	freeze = func() {
+		original()
+		for slot := range slots {
+			holders[1].put(slot, newNode(holders[1].get(slot).stamp))
+		}
+	}
+}
 
 func obey(w io.Writer, commands []byte) {
 	for line := range bytes.Lines(commands) {
@@ -125,6 +143,8 @@ func do(command string, n [4]int) (answer any) {
 			lastLink.next = new(link)
 			lastLink = lastLink.next
 		}
+	case "hurry": // as if two minutes passed between requests
+		forcedCyclePeriod = time.Nanosecond
 	case "cycles":
 		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	leastRunway    = 1 << 20  // bytes of allocation between two cycles
 	markSliceWork  = 64 << 10 // bytes to scan before looking for a request again
 	scavengedSlice = 2 << 20  // bytes to give back before that
 )
@@ -25,6 +24,11 @@ var pacing struct {
 	allocatedAtTidy uint64 // gcController.totalAlloc when collectIdly last began a cycle
 	liveAtTidy      uint64 // what that cycle found
 	isTidying       bool   // it is not over
+
+	allocatedAtLook uint64 // when isStale last read the clock
+	isStale         bool   // what it found
+
+	unreleasable uint64 // the free memory that was last found in pieces too small to give back
 }
 
 //go:wasmimport forktree go_memory
@@ -52,6 +56,9 @@ func heapRoom() uint64 {
 	return pacing.memory.limit - min(taken, pacing.memory.limit)
 }
 
+// leastRunway is the allocation between two cycles when room is short. A heap that is full so takes few cycles to show it.
+func leastRunway() uint64 { return max(gcController.heapMarked/64, 1<<20) }
+
 // fitHeapGoal adjusts the goal that GOGC gives. It takes half of the room that is left at most, since spans are never full.
 func fitHeapGoal(goal uint64) uint64 {
 	hostMemory(unsafe.Pointer(&pacing.memory))
@@ -64,7 +71,7 @@ func fitHeapGoal(goal uint64) uint64 {
 	if pacing.isClone {
 		goal = max(goal, live+pacing.memory.budget/4)
 	}
-	return min(goal, live+max((room-min(live, room))/2, live/64, leastRunway))
+	return min(goal, live+max((room-min(live, room))/2, leastRunway()))
 }
 
 // fitOvershoot bounds how far a cycle that is behind lets the heap grow.
@@ -84,7 +91,8 @@ func isFullCollectionDue() bool {
 // makeRoom comes before a large allocation, which Go would make first and collect for afterwards.
 func makeRoom(size uintptr) {
 	gp := getg()
-	if fits(size) || !memstats.enablegc || gp == gp.m.g0 || gp.m.locks > 0 || gp.m.preemptoff != "" || gp.bubble != nil {
+	mayWait := memstats.enablegc && gp != gp.m.g0 && gp.m.locks == 0 && gp.m.preemptoff == "" && gp.bubble == nil
+	if !mayWait || uint64(size) < leastRunway() || fits(size) {
 		return
 	}
 	GC()
@@ -119,7 +127,9 @@ func collectForSnapshot() {
 	}
 }
 
-func hasIdleWork() bool { return gcphase != _GCoff || pacing.isTidying || hasSurplus() || isTidyDue() }
+func hasIdleWork() bool {
+	return gcphase != _GCoff || pacing.isTidying || hasSurplus() || isTidyDue() || isStale()
+}
 
 // collectIdly does a little of the collector's work, for a caller that has nothing else to do. Go's own idle workers
 // never run, since the SDK waits for the host without blocking its goroutine.
@@ -132,10 +142,10 @@ func collectIdly() {
 		pacing.isTidying, pacing.liveAtTidy = false, c.heapMarked
 	case hasSurplus():
 		if mheap_.pages.scavenge(scavengedSlice, nil, true) == 0 {
-			unreleasable = c.heapFree.load()
+			pacing.unreleasable = c.heapFree.load()
 		}
-	case isTidyDue():
-		pacing.isTidying, pacing.allocatedAtTidy = true, c.totalAlloc.Load()
+	case isTidyDue() || isStale():
+		pacing.isTidying, pacing.isStale, pacing.allocatedAtTidy = true, false, c.totalAlloc.Load()
 		gcStart(gcTrigger{kind: gcTriggerCycle, n: work.cycles.Load() + 1})
 	}
 }
@@ -159,13 +169,24 @@ func isTidyDue() bool {
 		c.totalAlloc.Load()-pacing.allocatedAtTidy > max(budget/2, pacing.liveAtTidy)
 }
 
-// unreleasable is the free memory that was last found in pieces too small to give back.
-var unreleasable uint64
+// isStale reports whether Go's monitor thread would force a cycle by now, which is how start-up's garbage leaves
+// a quiet server. The clock is a call to the host, so it is seldom read.
+func isStale() bool {
+	const lookEvery = 64 << 10
+	if oldGen.end != 0 {
+		pacing.isStale = false
+		return false
+	}
+	if allocated := gcController.totalAlloc.Load(); allocated-pacing.allocatedAtLook > lookEvery {
+		pacing.allocatedAtLook, pacing.isStale = allocated, gcTrigger{kind: gcTriggerTime, now: nanotime()}.test()
+	}
+	return pacing.isStale
+}
 
-// hasSurplus reports whether a clone holds much more free memory than it will use before its next cycle ends.
+// hasSurplus reports whether the heap holds much more free memory than it will use before its next cycle ends.
 func hasSurplus() bool {
 	c := &gcController
 	free, goal := c.heapFree.load(), c.heapGoal()
-	unreleasable = min(unreleasable, free)
-	return pacing.isClone && free > max(unreleasable, goal-min(c.heapLive.Load(), goal))+pacing.memory.budget/4
+	pacing.unreleasable = min(pacing.unreleasable, free)
+	return free > max(pacing.unreleasable, goal-min(c.heapLive.Load(), goal))+pacing.memory.budget/4
 }
