@@ -20,7 +20,7 @@ import (
 )
 
 // Protocol is the API's name on the peer port.
-const Protocol = "api"
+const Protocol = "api/1"
 
 // Peers calls other nodes' APIs on their peer ports.
 type Peers struct {

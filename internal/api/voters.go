@@ -23,11 +23,11 @@ func (s *Server) voterFaults(ctx context.Context, status *apiv1.StatusResponse) 
 	faults, asking := make([]*apiv1.VoterFault, len(voters)), newGroup()
 	for i, name := range voters {
 		answered := slices.ContainsFunc(status.Nodes, func(n *apiv1.NodeStatusResponse) bool { return n.Name == name })
-		switch member, listed := view.Member(name); {
+		switch _, listed := view.Member(name); {
 		case !listed:
 			faults[i] = &apiv1.VoterFault{Node: name, Removed: true,
 				Text: fmt.Sprintf("voter %s is no member, but etcd still counts on it; start a node of that name before another voter restarts", name)}
-		case answered && member.Format > 0: // an older version can prove nothing
+		case answered:
 			asking.Go(func() {
 				if err := s.config.Catalog.CheckVoter(ctx, name); err != nil {
 					faults[i] = &apiv1.VoterFault{Node: name,

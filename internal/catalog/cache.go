@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -146,7 +147,9 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 	} else if name, ok := strings.CutPrefix(key, secretsPrefix); ok {
 		err = c.secrets.set(name, record, decodeJSON[Secret])
 	}
-	if err != nil {
+	if errors.Is(err, ErrTooOld) {
+		c.evict(err)
+	} else if err != nil {
 		c.log.Error("ignoring an unreadable catalog record", "key", key, "err", err)
 	}
 	if old := c.built.Swap(nil); old != nil {

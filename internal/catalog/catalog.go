@@ -191,6 +191,10 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	case <-ctx.Done():
 		return c.current.explain(ctx.Err())
 	}
+	if err := c.checkRunningMembers(ctx); err != nil {
+		return err
+	}
+	c.workers.Go(c.keepOldNodesOut)
 	if c.voter != nil {
 		c.awaitOwnVoter(ctx)
 	}

@@ -22,7 +22,7 @@ import (
 )
 
 // On votersProtocol a node sends the voters, as JSON, and hangs up.
-const votersProtocol = "voters"
+const votersProtocol = "voters/1"
 
 // DiskReserve returns the bytes that must stay free on the disk of another folder, for the voter in Config.Dir if it has one.
 func DiskReserve(dir, other string) int64 { return voter.DiskReserve(dir, other) }

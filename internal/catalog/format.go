@@ -2,10 +2,8 @@ package catalog
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,18 +17,17 @@ import (
 // 3 has the manifest's key clone, and revisions that run as replicas.
 const format = 3
 
-// settingsFormat is the first that keeps all of a manifest's settings.
-const settingsFormat = 1
+// oldestFormat is the least that this version works beside. It reads what any has stored.
+const oldestFormat = 2
 
 // ErrOldMembers refuses a publish that would not reach every node as it is meant.
 var ErrOldMembers = errors.New("nothing was published, because some nodes run an older version of forktree")
 
-// CheckFormats fails while a member may be unable to take a new revision. A fenced
-// node registers anew before it serves, so it does not count.
+// CheckFormats fails while a member may be unable to take a new revision.
 func (v *View) CheckFormats() error {
 	var old []string
 	for _, m := range v.Members {
-		if m.Format < format && !m.Fenced {
+		if m.Format < format && m.counts() {
 			old = append(old, m.Name)
 		}
 	}
@@ -43,62 +40,44 @@ func (v *View) CheckFormats() error {
 	return fmt.Errorf("%w (%s); upgrade them, or `forktree node remove` those that have stopped for good", ErrOldMembers, strings.Join(old, ", "))
 }
 
-// NeededFormat is the least with which a member can read every function's record.
-func (v *View) NeededFormat() (needed int) {
+// NeededFormat is the least that a member may have.
+func (v *View) NeededFormat() int {
+	needed := oldestFormat
 	for _, f := range v.Functions {
 		needed = max(needed, f.Format)
 	}
 	return needed
 }
 
-// LastToPlan names the members that should plan for others only if no other can:
-// those that are draining, and those too old to know of every function.
+// LastToPlan names the members that should plan for others only if no other can.
 func (v *View) LastToPlan() (names []string) {
-	needed := v.NeededFormat()
 	for _, m := range v.Members {
-		if m.Draining || m.Format < needed {
+		if m.Draining {
 			names = append(names, m.Name)
 		}
 	}
 	return names
 }
 
-// firstSettings are the keys that 0.1 keeps of a Go function's manifest.
-var firstSettings = []string{
-	"name", "runtime", "module", "env", "quota", "min", "every_site", "deadline", "timeout", "idle", "warmup_timeout", "idempotent",
-	"allow_hosts", "secrets", "databases", "database_connections", "max_body_bytes", "dirty_budget_bytes", "memory_limit_bytes", "sample",
-}
+// formatFor returns the format that a revision of this version needs.
+func formatFor(manifest.Function) int { return format }
 
-// formatFor returns the oldest format that loses none of a manifest's settings.
-func formatFor(spec manifest.Function) int {
-	var set, defaults map[string]json.RawMessage
-	if json.Unmarshal([]byte(encode(spec)), &set) != nil || json.Unmarshal([]byte(encode(manifest.New(spec.Name))), &defaults) != nil {
-		return settingsFormat
-	}
-	for key, value := range set {
-		if !slices.Contains(firstSettings, key) && !bytes.Equal(value, defaults[key]) {
-			return settingsFormat
-		}
-	}
-	return 0
-}
+// A function's record is stored as a list of one, since only there does format 2 heed
+// Function.Format. It could otherwise run a newer revision wrongly, or write it back short.
+func wrapFunction(record functionRecord) any { return []functionRecord{record.withinLimit()} }
 
-// A function's record that needs a format is stored as a list of one. Versions that know
-// nothing of formats cannot read that, so one that joins later cannot write it back short.
-func wrapFunction(record functionRecord) any {
-	if record.Format > 0 {
-		return []functionRecord{record}
-	}
-	return record
-}
-
+// unwrapFunction also reads the bare records that formats 0 to 2 may have stored.
 func unwrapFunction(record *mvccpb.KeyValue) (functionRecord, error) {
 	if !bytes.HasPrefix(record.GetValue(), []byte("[")) {
 		return decodeJSON[functionRecord](record)
 	}
 	list, err := decodeJSON[[1]functionRecord](record)
-	if err == nil && list[0].Format > format {
-		return functionRecord{}, errors.New("a newer version of forktree has written the function's record; upgrade this node")
+	if err != nil { // which a newer format may be the cause of
+		head, _ := decodeJSON[[1]struct{ Format int }](record)
+		list[0].Format = head[0].Format
+	}
+	if list[0].Format > format {
+		return functionRecord{}, ErrTooOld
 	}
 	return list[0], err
 }

@@ -3,10 +3,13 @@ package catalog
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 func TestPublishIsRefusedWhileAMemberRunsAnOlderVersion(t *testing.T) {
@@ -14,27 +17,13 @@ func TestPublishIsRefusedWhileAMemberRunsAnOlderVersion(t *testing.T) {
 	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
 	a.publish(t, 1)
 	must(t, a.updateFleet(ctx, nil, func(*reading) ([]clientv3.Op, error) {
-		return []clientv3.Op{clientv3.OpPut(memberKey("laggard"), `{"name":"laggard","site":"s","peer_addr":"127.0.0.1:1","room":1}`)}, nil
+		return []clientv3.Op{clientv3.OpPut(memberKey("laggard"), `{"name":"laggard","site":"s","peer_addr":"127.0.0.1:1","room":1,"format":2}`)}, nil
 	}))
 	if _, err := a.Publish(ctx, spec(2), newSnapshot(), twoNodes); err == nil || !strings.Contains(err.Error(), "older version of forktree (laggard)") {
 		t.Fatalf("the publish ended with %v", err)
 	}
 	must(t, a.RemoveNode(ctx, Command{}, "laggard"))
 	a.publish(t, 2)
-}
-
-// Such a node lacks an import that the SDK's modules need, but can still read what is published once it has gone.
-func TestPublishIsRefusedWhileAMemberCannotRunTheSDKsModules(t *testing.T) {
-	t.Parallel()
-	view := View{Members: []Member{{Name: "laggard", Format: 1}}}
-	if err := view.CheckFormats(); !errors.Is(err, ErrOldMembers) {
-		t.Errorf("the check ended with %v", err)
-	}
-	named := spec(1)
-	named.Hosts = []string{"shop.example.com"}
-	if needed := formatFor(named); needed != 1 {
-		t.Errorf("a host name needs format %d", needed)
-	}
 }
 
 func TestPublishIsRefusedWhileAMemberCannotRunReplicas(t *testing.T) {
@@ -45,46 +34,39 @@ func TestPublishIsRefusedWhileAMemberCannotRunReplicas(t *testing.T) {
 	}
 }
 
-// Every older version reads a record as one object before it changes it.
-func TestOlderVersionsCannotRewriteSettingsThatTheyWouldLose(t *testing.T) {
-	t.Parallel()
-	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
-	expect := func(when string, readable bool) {
-		t.Helper()
-		r, err := a.read(ctx, functionKey("f"))
-		must(t, err)
-		if err := json.Unmarshal(r.get(functionKey("f")).Value, &struct{}{}); (err == nil) != readable {
-			t.Errorf("%s an older version reads the record with the error %v", when, err)
-		}
+// storedBy returns a function's record as a format up to 2 stored it: with no checksum, and in a list only if it needs a format.
+func storedBy(needs int, m snapshot.Manifest) string {
+	record := fmt.Sprintf(`{"spec":{"name":"f","quota":7},"generation":1,"stored":["a","b"],"minted":7,"main":1,"format":%d,"manifest":%s}`,
+		needs, encode(m.Marshal()))
+	if needs > 0 {
+		return "[" + record + "]"
 	}
-	a.publish(t, 1)
-	expect("with only its own settings", true)
-	named := spec(1)
-	named.Hosts = []string{"shop.example.com"}
-	_, err := a.Publish(ctx, named, newSnapshot(), twoNodes)
-	must(t, err)
-	expect("with a host name", false)
-	must(t, a.Rollback(ctx, Command{}, "f"))
-	expect("after a rollback, which keeps the name,", false)
-	if f := a.View().Functions["f"]; len(f.Spec.Hosts) != 1 || f.Main != 1 {
-		t.Errorf("this version reads %+v", f)
-	}
-	must(t, a.Delete(ctx, Command{}, "f"))
-	expect("once the function is deleted", true)
+	return record
 }
 
-// A fenced member does not hold a publish up, and may come back as old as it was.
-func TestMemberThatCannotReadAFunctionIsLastToPlan(t *testing.T) {
+func TestRecordsOfEarlierFormatsOpenAndNeedNoNewerOneWhenRewritten(t *testing.T) {
 	t.Parallel()
-	view := View{
-		Members:   []Member{{Name: "draining", Format: format, Draining: true}, {Name: "new", Format: format}, {Name: "old"}},
-		Functions: map[string]Function{"plain": {}},
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	for needs := range 2 {
+		m := newSnapshot()
+		must(t, a.putRaw(t, functionKey("f"), storedBy(needs, m)))
+		eventually(t, "the record", func() bool { return a.View().Functions["f"].Snapshot.ID() == m.ID() })
+		must(t, a.SetStored(ctx, "f", m.ID(), []string{"a", "b"}, []string{"a", "c"}))
+		if f := a.View().Functions["f"]; f.Spec.Quota != 7 || f.Minted != 7 || f.Stored[1] != "c" || a.View().NeededFormat() != 2 {
+			t.Errorf("the record is %+v", f)
+		}
 	}
-	if last := strings.Join(view.LastToPlan(), " "); last != "draining" {
-		t.Errorf("while all can read every record, and so must rank alike, the last are %q", last)
-	}
-	view.Functions["server"] = Function{Format: settingsFormat}
-	if last := strings.Join(view.LastToPlan(), " "); last != "draining old" {
-		t.Errorf("the last are %q", last)
+}
+
+// Format 2 refuses a record only if it is in a list, and names a higher format.
+func TestFormat2CannotRewriteWhatThisOneHasPublished(t *testing.T) {
+	t.Parallel()
+	a := newCluster(t, 1, 0).start().join("a")
+	a.publish(t, 1)
+	a.publish(t, 2)
+	must(t, a.Rollback(patient(t), Command{}, "f"))
+	var list [1]struct{ Format int }
+	if err := json.Unmarshal([]byte(a.getRaw(t, functionKey("f"))), &list); err != nil || list[0].Format <= 2 {
+		t.Errorf("it reads the format %d (%v)", list[0].Format, err)
 	}
 }

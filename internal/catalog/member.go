@@ -28,7 +28,12 @@ type Member struct {
 	Fenced bool `json:"fenced,omitempty"`
 	// Format says what its version can take. Open sets it.
 	Format int `json:"format,omitempty"`
+	// TooOld says that it was stopped for its format, and has not started since.
+	TooOld bool `json:"too_old,omitempty"`
 }
+
+// counts is false for a member that must register anew before it serves.
+func (m Member) counts() bool { return !m.Fenced && !m.TooOld }
 
 func searchMembers(sorted []Member, name string) (int, bool) {
 	return slices.BinarySearchFunc(sorted, name, func(m Member, name string) int { return cmp.Compare(m.Name, name) })

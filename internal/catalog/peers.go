@@ -26,7 +26,7 @@ import (
 
 // On copyProtocol a node sends the revision that it has, and gets a fleetCopy.
 // One that has not caught up itself hangs up.
-const copyProtocol = "catalog-copy"
+const copyProtocol = "catalog-copy/1"
 
 const (
 	// etcdHeadStart spares the other nodes when etcd is well, and is the pause between tries.

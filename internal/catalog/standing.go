@@ -19,7 +19,7 @@ import (
 )
 
 // On standingProtocol a voter sends its standing, as JSON, and hangs up.
-const standingProtocol = "voter-standing"
+const standingProtocol = "voter-standing/1"
 
 type standing struct {
 	HasLeader, Leads bool

@@ -24,7 +24,7 @@ func (c *Catalog) checkVouchers(s *session, accepted bool) error {
 		return err
 	}
 	r, term := readingOf(response, keys...), int64(response.Header.RaftTerm)
-	// Older versions do not vouch, so only those count that have done so before, and have not gone back.
+	// Only those count that have vouched before, and could again.
 	terms := map[string]int64{}
 	for _, record := range r.records[vouchesPrefix] {
 		terms[strings.TrimPrefix(string(record.Key), vouchesPrefix)], _ = decodeJSON[int64](record)
@@ -39,7 +39,7 @@ func (c *Catalog) checkVouchers(s *session, accepted bool) error {
 	for _, m := range (fleetCopy{Records: r.records[membersPrefix]}).members() {
 		if last, vouches := terms[m.Name]; last == term {
 			vouched++
-		} else if vouches && m.Format > 0 && !m.Fenced {
+		} else if vouches && m.Format >= oldestFormat && m.counts() {
 			missing = append(missing, m.Name)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 // On Protocol the lead sends the URLs of ports, and gets a fencing.Reply for each,
 // both as JSON. A node speaks it from its first moment, so that one which is
 // still starting is not taken for dead.
-const Protocol = "witness"
+const Protocol = "witness/1"
 
 // peerScheme begins the URL of a peer port, whose path is the node's name. An
 // older witness takes that for a gateway which does not answer.

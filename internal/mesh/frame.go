@@ -31,8 +31,7 @@ const (
 	kindPiece   // the next part of the long frame's payload
 	kindAbandon // the rest will not come
 
-	// Version 0.1 hangs up on a kind that it does not know. So these later ones travel
-	// as the one byte of a kindAlive's payload, which a peer is free to ignore.
+	// In version 1 of the protocol, these travel as the one byte of a kindAlive's payload.
 	kindCancel // the caller has no more use for a call; it is answered all the same
 	kindFailed // answers a call that was served, and gave no reply
 )

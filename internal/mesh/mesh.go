@@ -21,7 +21,7 @@ import (
 )
 
 // Protocol is the mesh's name on the peer port.
-const Protocol = "mesh"
+const Protocol = "mesh/1"
 
 const (
 	// A peer that cannot be dialled is left alone for a while, longer each time.

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"sync"
 
@@ -28,10 +27,10 @@ var batches = sync.Pool{New: func() any {
 
 // A Conn is an authenticated connection to another node.
 type Conn struct {
-	net.Conn // the TLS layer
-	wire     *wire
-	peer     string
-	proto    string
+	net.Conn   // the TLS layer
+	wire       *wire
+	peer       string
+	negotiated string // the protocol, with or without its version
 
 	writeMu sync.Mutex // keeps a Write whole and its batch private
 }
@@ -40,17 +39,17 @@ func handshake(ctx context.Context, secure *tls.Conn, w *wire) (*Conn, error) {
 	err := secure.HandshakeContext(ctx)
 	state := secure.ConnectionState()
 	if err == nil && state.NegotiatedProtocol == "" {
-		err = errors.New("no protocol in common; the node may still be starting")
+		err = ErrNoProtocol
 	}
 	if err != nil {
 		w.Close()
 		return nil, err
 	}
-	if state.NegotiatedProtocol == Pages {
+	if withVersion(state.NegotiatedProtocol) == Pages {
 		w.readAhead = bufio.NewReaderSize(w.Conn, readAheadBytes)
 		widenSendBuffer(w.Conn)
 	}
-	return &Conn{Conn: secure, wire: w, peer: identity.PeerName(state), proto: state.NegotiatedProtocol}, nil
+	return &Conn{Conn: secure, wire: w, peer: identity.PeerName(state), negotiated: state.NegotiatedProtocol}, nil
 }
 
 // Peer returns the name that the other node proved.

@@ -22,7 +22,7 @@ import (
 
 // Pages is the protocol that carries images. Only its connections get large
 // buffers.
-const Pages = "pages"
+const Pages = "pages/1"
 
 const (
 	handshakeTimeout = 5 * time.Second
@@ -87,11 +87,13 @@ func (t *Transport) Addr() string { return t.listener.Addr().String() }
 func (t *Transport) Handle(proto string, handler func(conn net.Conn, peer string)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.handlers[proto] = handler; handler == nil {
+	proto = withVersion(proto)
+	t.handlers[proto] = handler
+	if handler == nil {
 		delete(t.handlers, proto)
 	}
 	t.serverTLS = t.config.Credentials.ServerTLS()
-	t.serverTLS.NextProtos = slices.Sorted(maps.Keys(t.handlers))
+	t.serverTLS.NextProtos = namesOf(slices.Sorted(maps.Keys(t.handlers))...)
 }
 
 // Dial connects to the named node at addr, and fails if another answers. An
@@ -100,7 +102,7 @@ func (t *Transport) Handle(proto string, handler func(conn net.Conn, peer string
 func (t *Transport) Dial(ctx context.Context, node, addr, proto string) (net.Conn, error) {
 	conn, err := t.dial(ctx, node, addr, proto)
 	if err != nil {
-		return nil, fmt.Errorf("dial %s at %s for %s: %w", node, addr, proto, err)
+		return nil, fmt.Errorf("dial %s at %s for %s: %w", node, addr, proto, explainRefusal(err))
 	}
 	return conn, nil
 }
@@ -117,7 +119,7 @@ func (t *Transport) dial(ctx context.Context, node, addr, proto string) (*Conn, 
 		return nil, err
 	}
 	config := t.config.Credentials.ClientTLS(node)
-	config.NextProtos = []string{proto}
+	config.NextProtos = namesOf(withVersion(proto))
 	return handshake(ctx, tls.Client(w, config), w)
 }
 
@@ -176,11 +178,11 @@ func (t *Transport) admit(w *wire) (*Conn, func(net.Conn, string), error) {
 		return nil, nil, err
 	}
 	t.mu.Lock()
-	handler := t.handlers[conn.proto]
+	handler := t.handlers[withVersion(conn.negotiated)]
 	t.mu.Unlock()
 	if handler == nil {
 		conn.Close()
-		return nil, nil, fmt.Errorf("protocol %s has ended", conn.proto)
+		return nil, nil, fmt.Errorf("protocol %s has ended", conn.negotiated)
 	}
 	return conn, handler, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -197,4 +198,47 @@ func TestSilentStrangersKeepNoNodeOut(t *testing.T) {
 	}
 	_, err := a.Dial(t.Context(), "b", b.Addr(), "one")
 	must(t, err)
+}
+
+func TestVersionIsPartOfAProtocolsName(t *testing.T) {
+	a, b := start(t, "a", nil), start(t, "b", nil)
+	b.Handle("one/1", func(conn net.Conn, _ string) { conn.Close() })
+	conn, err := a.Dial(t.Context(), "b", b.Addr(), "one/1")
+	if err != nil || !conn.(*Conn).NamesVersions() {
+		t.Fatalf("the dial ended with %v", err)
+	}
+	if _, err := a.Dial(t.Context(), "b", b.Addr(), "one/2"); !errors.Is(err, ErrNoProtocol) {
+		t.Errorf("a dial for another version ended with %v", err)
+	}
+}
+
+func TestNameWithoutAVersionMeansTheFirst(t *testing.T) {
+	old, node := start(t, "old", nil), start(t, "node", nil)
+	greet := func(conn net.Conn, _ string) {
+		io.WriteString(conn, "hello")
+		conn.Close()
+	}
+	old.Handle("one/1", greet)
+	old.mu.Lock()
+	old.serverTLS.NextProtos = []string{"one"}
+	old.mu.Unlock()
+	if conn, err := node.Dial(t.Context(), "old", old.Addr(), "one/1"); err != nil || conn.(*Conn).NamesVersions() {
+		t.Errorf("the dial to the old node ended with %v", err)
+	}
+
+	node.Handle("one/1", greet)
+	node.Handle("two/2", greet)
+	for name, want := range map[string]string{"one": "hello", "two": ""} {
+		config := old.config.Credentials.ClientTLS("node")
+		config.NextProtos = []string{name}
+		var got []byte
+		conn, err := tls.Dial("tcp", node.Addr(), config)
+		if err == nil {
+			got, _ = io.ReadAll(conn) // it ends without TLS's farewell
+			conn.Close()
+		}
+		if string(got) != want {
+			t.Errorf("on %s the old node read %q (%v)", name, got, err)
+		}
+	}
 }

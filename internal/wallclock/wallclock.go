@@ -17,7 +17,7 @@ import (
 )
 
 // On Protocol a node sends its own clock's Unix milliseconds, as eight bytes.
-const Protocol = "clock"
+const Protocol = "clock/1"
 
 const (
 	// tolerance is how far clocks may differ and still agree.

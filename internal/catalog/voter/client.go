@@ -15,7 +15,7 @@ import (
 // On clientProtocol a node sends what it has Seen, and the voter a verdict of
 // one byte. After verdictOK, the connection carries etcd's gRPC.
 const (
-	clientProtocol = "etcd-client"
+	clientProtocol = "etcd-client/1"
 
 	verdictOK         = 'y'
 	verdictNotYet     = 'n'

@@ -15,7 +15,7 @@ import (
 // On recoveryProtocol a voter sends one question, a byte, and the other sends
 // its answer and hangs up. Hanging up without one is a refusal.
 const (
-	recoveryProtocol = "etcd-recovery"
+	recoveryProtocol = "etcd-recovery/1"
 
 	askStatus    = 's' // a voterStatus, as JSON
 	askCommitted = 'c' // a sealed state that includes a write committed just now

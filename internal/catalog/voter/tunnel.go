@@ -12,7 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/rawio"
 )
 
-const raftProtocol = "etcd-raft"
+const raftProtocol = "etcd-raft/1"
 
 // The child's own sockets.
 const (

@@ -16,7 +16,7 @@ import (
 )
 
 // Protocol names the test's connections.
-const Protocol = "speedtest"
+const Protocol = "speedtest/1"
 
 const (
 	// Each half of a test ends after so many bytes or so much time, whichever is first.

@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+)
+
+// A protocol's name ends in its version, as in "mesh/1". A change that a peer could misread makes a new
+// version, and a node handles the former one too for as long as it admits nodes that need it.
+// Releases up to 0.2 leave the version out, which means 1.
+const firstVersion = "/1"
+
+// noApplicationProtocol is TLS's answer to a client that offers none of the server's protocols.
+const noApplicationProtocol = tls.AlertError(120)
+
+// ErrNoProtocol means that a node answered, but not in the protocol that was asked for.
+var ErrNoProtocol = errors.New("the node is still starting, or runs a version of forktree that is too far from this one's; " +
+	"if this lasts, upgrade the older")
+
+func withVersion(name string) string {
+	if strings.Contains(name, "/") {
+		return name
+	}
+	return name + firstVersion
+}
+
+// namesOf returns what to offer in a handshake, the preferred names first.
+func namesOf(protocols ...string) []string {
+	names := slices.Clone(protocols)
+	for _, protocol := range protocols {
+		if bare, ok := strings.CutSuffix(protocol, firstVersion); ok {
+			names = append(names, bare)
+		}
+	}
+	return names
+}
+
+func explainRefusal(err error) error {
+	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Err.Error() == noApplicationProtocol.Error() {
+		return fmt.Errorf("%w: %w", err, ErrNoProtocol)
+	}
+	return err
+}
+
+// NamesVersions is false if the other node is of a release that leaves them out.
+func (c *Conn) NamesVersions() bool { return c.negotiated == withVersion(c.negotiated) }
