@@ -24,19 +24,18 @@ var ErrTooOld = errors.New("a newer version of forktree has deployed a function 
 const (
 	// selfCheckingFormat is the first that keeps itself out.
 	selfCheckingFormat = 3
-	// evictionDelay lets a node of format 2 read the functions, and log that it needs an upgrade.
-	// Each member adds evictionSpread at most, so that few of them write.
-	evictionDelay  = 200 * time.Millisecond
+	// evictionSpread, for each member, is the longest that a node waits before it evicts one, so that few of them write.
 	evictionSpread = 2 * time.Millisecond
 	// apiProtocol is one that every release handles while it serves.
 	apiProtocol = "api/1"
 )
 
-// toEvict lists the members that may be running although they are too old.
-func (v *View) toEvict() (old []Member) {
-	least := min(v.NeededFormat(), selfCheckingFormat)
-	for _, m := range v.Members {
-		if m.Format < least && m.counts() {
+// toEvict lists the other members that may be running although they are too old.
+func (c *Catalog) toEvict() (old []Member) {
+	view := c.View()
+	least := min(view.NeededFormat(), selfCheckingFormat)
+	for _, m := range view.Members {
+		if m.Format < least && m.counts() && m.Name != c.self.Name {
 			old = append(old, m)
 		}
 	}
@@ -50,8 +49,8 @@ func (c *Catalog) checkRunningMembers(ctx context.Context) error {
 	defer cancel()
 	var probes errgroup.Group
 	probes.SetLimit(copiesAtOnce)
-	for _, m := range c.View().toEvict() {
-		if m.Format >= oldestFormat || m.Name == c.self.Name || c.transport == nil {
+	for _, m := range c.toEvict() {
+		if m.Format >= oldestFormat || c.transport == nil {
 			continue
 		}
 		probes.Go(func() error {
@@ -74,20 +73,18 @@ func (c *Catalog) checkRunningMembers(ctx context.Context) error {
 func (c *Catalog) keepOldNodesOut() {
 	for c.Err() == nil {
 		view := c.View()
-		if len(view.toEvict()) == 0 {
+		if len(c.toEvict()) == 0 {
 			select {
 			case <-view.Stale():
 			case <-c.Done():
 			}
 			continue
 		}
-		poll.Sleep(c.life, evictionDelay+rand.N(time.Duration(len(view.Members))*evictionSpread))
-		for _, m := range c.View().toEvict() {
-			if m.Name == c.self.Name { // its record is from before this process registered
-				continue
-			}
+		poll.Sleep(c.life, rand.N(time.Duration(len(view.Members))*evictionSpread))
+		for _, m := range c.toEvict() {
 			if err := c.keepOut(m.Name); err != nil {
 				c.log.Debug("a node that is too old stays for now", "member", m.Name, "err", err)
+				poll.Sleep(c.life, minPatience)
 			}
 		}
 	}

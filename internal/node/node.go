@@ -215,6 +215,9 @@ func (n *node) dialer(protocol string) func(context.Context, string) (net.Conn, 
 			return nil, fmt.Errorf("%s is not a member of the cluster", name)
 		}
 		conn, err := n.transport.Dial(ctx, name, member.PeerAddr, protocol)
+		if err != nil && member.TooOld {
+			return nil, fmt.Errorf("its version of forktree is too old for this cluster, so upgrade it (%w)", err)
+		}
 		if near, ok := conn.(*transport.Conn); ok && protocol == transport.Pages && member.Site == n.Site {
 			near.KeepQueuesShort()
 		}
