@@ -4,7 +4,7 @@
 
 **Cause.** Planners are chosen by liveness, and plan from their own copy of the catalog. A node took that from its peers only at its start.
 
-**Fix** (`catalog/hearsay.go`). A node that has no working session asks its peers for a newer copy of the fleet's records: two in its site and two elsewhere, in turn, and then the first that has etcd
+**Fix** (`catalog/secondhand.go`). A node that has no working session asks its peers for a newer copy of the fleet's records: two in its site and two elsewhere, in turn, and then the first that has etcd
 twice a second. It takes only a later revision of the same epoch, and never rights. Making the planner yield would have left that node itself selling the old release.
 It also stops if the copy says that it was removed. Rights that were given to such a node could be neither used nor returned, so it reports no room beyond those that it has.
 

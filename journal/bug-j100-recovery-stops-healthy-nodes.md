@@ -4,7 +4,7 @@
 
 **Cause.** The fix for [I3](bug-i3-recovered-history.md). A node without etcd stopped as soon as a peer told it of a new epoch. After a recovery that is most nodes, since each asks its peers more often than it finds the right voter.
 
-**Fix** (`catalog/hearsay.go`). Such a node gives etcd 16 s to say whether it has lost anything. In the same run no node then exited.
+**Fix** (`catalog/secondhand.go`). Such a node gives etcd 16 s to say whether it has lost anything. In the same run no node then exited.
 
 **Test.** `TestNewsOfAnEpochStopsOnlyANodeThatStaysWithoutEtcd` fails without the wait.
 

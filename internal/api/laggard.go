@@ -22,7 +22,7 @@ func laggardsOf(fn catalog.Function, nodes []*apiv1.NodeStatusResponse) (list []
 		numbers[p.Snapshot.String()] = p.Generation
 	}
 	for _, node := range nodes {
-		heard, serves := following(node, name)
+		heard, serves := node.Functions[name].GetHeard(), node.Functions[name].GetServes()
 		var replaced []string
 		for _, id := range serves {
 			if number, known := numbers[id]; known && !shares[id] {
@@ -41,20 +41,6 @@ func laggardsOf(fn catalog.Function, nodes []*apiv1.NodeStatusResponse) (list []
 		}
 	}
 	return list
-}
-
-// following returns how far a node has followed a function, and the snapshots that it serves.
-func following(node *apiv1.NodeStatusResponse, function string) (heard int64, serves []string) {
-	state := node.Functions[function]
-	if state == nil || state.Heard != 0 {
-		return state.GetHeard(), state.GetServes()
-	}
-	for _, instance := range node.Instances { // an older version says no more than this
-		if instance.Function == function && !slices.Contains(serves, instance.Snapshot) {
-			serves = append(serves, instance.Snapshot)
-		}
-	}
-	return node.CatalogRevision, serves
 }
 
 // silentLaggards names the nodes that did not answer. Only one that the ledger shows to

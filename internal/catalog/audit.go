@@ -22,7 +22,7 @@ const (
 func (c *Catalog) audit(s *session) error {
 	var due int64 // a revision that the watch has yet to deliver
 	var since time.Time
-	for poll.Sleep(s.life, auditInterval) {
+	for poll.Sleep(s.lifetime, auditInterval) {
 		response, err := s.measure([]clientv3.Op{clientv3.OpGet(lastCommandKey)})
 		if err != nil { // a new term, or the session's end
 			continue
@@ -39,7 +39,7 @@ func (c *Catalog) audit(s *session) error {
 // measure makes a linearizable read, and notes how long it took.
 func (s *session) measure(reads []clientv3.Op) (*clientv3.TxnResponse, error) {
 	began := time.Now()
-	response, err := s.commit(s.life, nil, reads, nil)
+	response, err := s.commit(s.lifetime, nil, reads, nil)
 	if err == nil {
 		s.readTime.Store(int64(time.Since(began)))
 	}

@@ -118,9 +118,9 @@ type Catalog struct {
 	receipts     atomic.Int64  // written by this process
 	manyReceipts chan struct{}
 
-	life    context.Context // its cause is Err
-	end     context.CancelCauseFunc
-	workers sync.WaitGroup
+	lifetime context.Context // its cause is Err
+	end      context.CancelCauseFunc
+	workers  sync.WaitGroup
 }
 
 // Open joins the cluster, and returns once View has caught up: with etcd, or if
@@ -142,7 +142,7 @@ func Open(ctx context.Context, config Config) (*Catalog, error) {
 		registered:   make(chan struct{}),
 		manyReceipts: make(chan struct{}, 1),
 	}
-	c.life, c.end = context.WithCancelCause(context.Background())
+	c.lifetime, c.end = context.WithCancelCause(context.Background())
 	c.cache = newCache(c.self.Name, c.holder, c.log, c.end)
 	c.current.set(nil, errors.New("not connected yet"))
 	if err := c.open(ctx, config); err != nil {
@@ -168,7 +168,7 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	c.workers.Go(c.stayConnected)
 	c.workers.Go(c.pruneReceipts)
 	c.workers.Go(func() {
-		if err := c.register(c.life); err != nil {
+		if err := c.register(c.lifetime); err != nil {
 			c.end(err)
 		}
 	})
@@ -180,7 +180,7 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 		c.workers.Go(c.followPeers)
 	}
 	if c.transport != nil && !c.recovers && !c.acceptsLoss { // a recovered catalog may be behind the peers
-		asking, stop := context.WithCancel(c.life)
+		asking, stop := context.WithCancel(c.lifetime)
 		defer stop()
 		addrs := slices.Concat(before.Peers, config.Join, slices.Collect(maps.Values(c.voters)))
 		c.workers.Go(func() { c.catchUpFromPeers(asking, addrs) })
@@ -236,10 +236,10 @@ func (c *Catalog) Ping(ctx context.Context) error {
 func (c *Catalog) IsLeader() bool { return c.voter != nil && c.voter.IsLeader() }
 
 // Done is closed when the node must stop; Err says why.
-func (c *Catalog) Done() <-chan struct{} { return c.life.Done() }
+func (c *Catalog) Done() <-chan struct{} { return c.lifetime.Done() }
 
 // Err returns nil until Done is closed.
-func (c *Catalog) Err() error { return context.Cause(c.life) }
+func (c *Catalog) Err() error { return context.Cause(c.lifetime) }
 
 // Close stops the node's part in the catalog. The node stays a member and
 // keeps its rights.

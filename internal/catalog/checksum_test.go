@@ -39,7 +39,7 @@ func TestDamagedRecordIsNeitherWatchedNorRead(t *testing.T) {
 		must(t, err)
 	}
 	store(strings.Replace(sound, `"quota":1`, `"quota":9`, 1))
-	eventually(t, "the node to hear of it", func() bool { return s.life.Err() != nil || a.View().Functions["f"].Spec.Quota != 1 })
+	eventually(t, "the node to hear of it", func() bool { return s.lifetime.Err() != nil || a.View().Functions["f"].Spec.Quota != 1 })
 
 	if _, err := a.read(within(t, time.Second), key); err == nil {
 		t.Error("the damaged record was read")

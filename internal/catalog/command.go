@@ -109,7 +109,7 @@ func (c *Catalog) apply(ctx context.Context, cmd Command, ch change) error {
 // are enough for a page of the history. It first writes that page, and moves forgottenKey
 // past them, which refuses any command that they would have.
 func (c *Catalog) forgetOldCommands(keep int) error {
-	ctx, cancel := context.WithTimeout(c.life, time.Minute)
+	ctx, cancel := context.WithTimeout(c.lifetime, time.Minute)
 	defer cancel()
 	all, err := c.allButNewest(ctx, commandsRoot, 0)
 	if err != nil || len(all) <= keep+keep/8 {

@@ -127,7 +127,7 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 		}
 		r := readingOf(response, keys...)
 		if r.get(holderKey(c.self.Name)) == nil {
-			if err := c.checkLoneVoter(s.life); err != nil {
+			if err := c.checkLoneVoter(s.lifetime); err != nil {
 				return nil, err
 			}
 		}
@@ -165,7 +165,7 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 
 // beginEpoch does nothing if another node has begun one since the reading.
 func (c *Catalog) beginEpoch(s *session, r *reading, next lineage) error {
-	response, err := s.commit(s.life, r.unchanged([]string{epochsKey}), []clientv3.Op{put(epochsKey, next)}, nil)
+	response, err := s.commit(s.lifetime, r.unchanged([]string{epochsKey}), []clientv3.Op{put(epochsKey, next)}, nil)
 	if err == nil && response.Succeeded && len(next) > 1 {
 		c.log.Warn("accepted the catalog as it is; every node will follow it, and delete the snapshots that it does not list", "epoch", next.current())
 	}

@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-
-	"github.com/forktree/forktree/internal/manifest"
 )
 
 // format numbers what a node can take: records, manifests and images. Raise it with any
@@ -40,27 +38,14 @@ func (v *View) CheckFormats() error {
 	return fmt.Errorf("%w (%s); upgrade them, or `forktree node remove` those that have stopped for good", ErrOldMembers, strings.Join(old, ", "))
 }
 
-// NeededFormat is the least that a member may have.
-func (v *View) NeededFormat() int {
+// neededFormat is the least that a member may have.
+func (v *View) neededFormat() int {
 	needed := oldestFormat
 	for _, f := range v.Functions {
 		needed = max(needed, f.Format)
 	}
 	return needed
 }
-
-// LastToPlan names the members that should plan for others only if no other can.
-func (v *View) LastToPlan() (names []string) {
-	for _, m := range v.Members {
-		if m.Draining {
-			names = append(names, m.Name)
-		}
-	}
-	return names
-}
-
-// formatFor returns the format that a revision of this version needs.
-func formatFor(manifest.Function) int { return format }
 
 // A function's record is stored as a list of one, since only there does format 2 heed
 // Function.Format. It could otherwise run a newer revision wrongly, or write it back short.

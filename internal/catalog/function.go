@@ -45,7 +45,7 @@ type Function struct {
 	Deleted   bool `json:"deleted,omitempty"`   // the record is a Tombstone; never true in a View's Functions
 	Deletions int  `json:"deletions,omitempty"` // of earlier functions of this name
 
-	// Format is the least that a node needs in order to keep all the settings that the function has had.
+	// Format is the least that a node needs in order to run all the revisions that the function has had.
 	Format int `json:"format,omitempty"`
 	// Written is the catalog's revision at which the record last changed. It is set only on one that was read.
 	Written int64 `json:"-"`
@@ -147,7 +147,8 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		return Function{}, ErrTooFewCopies
 	}
 	_, unreadable := snapshot.ParseManifest(m.Marshal())
-	if err := errors.Join(spec.Validate(), checkSegment("a function's name", spec.Name), unreadable); err != nil {
+	tooLarge := checkRevisionSize(Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch})
+	if err := errors.Join(spec.Validate(), checkSegment("a function's name", spec.Name), unreadable, tooLarge); err != nil {
 		return Function{}, err
 	}
 	var next Function
@@ -228,7 +229,7 @@ func releaseChange(function string, reads []string, decide decision) change {
 
 func successor(old Function, r Revision, percent *int) Function {
 	next := old
-	next.Generation, next.Format = r.Number, max(old.Format, formatFor(r.Spec))
+	next.Generation, next.Format = r.Number, format
 	next.Minted = max(old.Minted, r.Spec.Quota)
 	next.Spec.TakeScaling(r.Spec)
 	r.Published = time.Now().UTC()

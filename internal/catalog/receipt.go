@@ -55,7 +55,7 @@ func (c *Catalog) pruneReceipts() {
 }
 
 func (c *Catalog) dropOldReceipts() error {
-	ctx, cancel := context.WithTimeout(c.life, time.Minute)
+	ctx, cancel := context.WithTimeout(c.lifetime, time.Minute)
 	defer cancel()
 	old, err := c.allButNewest(ctx, receiptsPrefix(c.self.Name), receiptsKept)
 	if err != nil {

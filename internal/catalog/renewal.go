@@ -42,6 +42,7 @@ func (f Function) renewed(old snapshot.ID, fresh Revision) (Function, error) {
 		return f, fmt.Errorf("snapshot %s %w", old.Short(), ErrOvertaken)
 	}
 	r.Spec.Start, r.Spec.Holds = fresh.Spec.Start, fresh.Spec.Holds
+	f.Format = format
 	m, now := fresh.Snapshot, time.Now().UTC()
 	if r.Number == f.Main {
 		f.Spec, f.Snapshot, f.Patch, f.Published, f.Stored = r.Spec, m, fresh.Patch, now, fresh.Stored

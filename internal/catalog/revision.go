@@ -16,18 +16,9 @@ import (
 )
 
 // SparesKept is how many revisions that are not in use keep their stored
-// copies. The one that a rollback would return to always does.
+// copies. The one that a rollback would return to always does. A record that
+// would be too large keeps fewer.
 const SparesKept = 2
-
-// CheckSize fails for a manifest that later revisions might find no room beside. A function's
-// record has those of up to five revisions, and etcd takes 1.5 MiB in one write.
-func CheckSize(fn manifest.Function) error {
-	const most = 256 << 10
-	if size := len(encode(fn)); size > most {
-		return fmt.Errorf("the manifest takes %d KiB, and may take %d, since each kept revision's is in the catalog; give it a smaller sample or env", size>>10, most>>10)
-	}
-	return nil
-}
 
 // A Revision is a published snapshot and the settings that it was published
 // with. Stored and Percent may change, and a renewal replaces the snapshot.

@@ -49,11 +49,11 @@ const (
 // etcd's own client is not used: it retries by itself, and stays with a server
 // that has gone silent.
 type session struct {
-	conn    *grpc.ClientConn
-	kv      clientv3.KV
-	waitFor atomic.Int64 // see patience
-	life    context.Context
-	end     context.CancelCauseFunc
+	conn     *grpc.ClientConn
+	kv       clientv3.KV
+	waitFor  atomic.Int64 // see patience
+	lifetime context.Context
+	end      context.CancelCauseFunc
 	// term ends when a new leader is noticed. Requests then start again, since
 	// etcd says nothing of those that it had passed on to the old one.
 	term atomic.Pointer[context.Context]
@@ -116,7 +116,7 @@ func (c *currentSession) furthest() voter.Seen {
 	return c.seen
 }
 
-// stayConnected goes from server to server for the life of the catalog.
+// stayConnected goes from server to server until the catalog ends.
 func (c *Catalog) stayConnected() {
 	var lastLog, objected time.Time
 	for turn, failures := 0, 0; c.Err() == nil; turn++ {
@@ -151,7 +151,7 @@ func (c *Catalog) stayConnected() {
 		}
 		// A lone voter counts on hearing from running nodes soon after it starts.
 		longest := time.Duration(min(failures, 5*servers)) * 40 * time.Millisecond
-		poll.Sleep(c.life, longest/2+rand.N(longest/2))
+		poll.Sleep(c.lifetime, longest/2+rand.N(longest/2))
 	}
 }
 
@@ -162,11 +162,11 @@ var errWorked = errors.New("lost the connection")
 func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	s := &session{}
 	s.waitFor.Store(int64(patience))
-	s.life, s.end = context.WithCancelCause(clientv3.WithRequireLeader(c.life))
+	s.lifetime, s.end = context.WithCancelCause(clientv3.WithRequireLeader(c.lifetime))
 	defer s.end(nil)
 	endTerm := s.beginTerm()
 	seen := c.current.furthest()
-	ctx, cancel := context.WithTimeout(s.life, patience)
+	ctx, cancel := context.WithTimeout(s.lifetime, patience)
 	defer cancel()
 	conn, err := c.endpoints.dial(ctx, turn, seen)
 	if err != nil {
@@ -191,7 +191,7 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	prober.Go(func() { s.end(c.audit(s)) })
 	s.end(c.follow(s))
 	prober.Wait()
-	return fmt.Errorf("%w to %s: %w", errWorked, server, context.Cause(s.life))
+	return fmt.Errorf("%w to %s: %w", errWorked, server, context.Cause(s.lifetime))
 }
 
 // patience is the longest wait for one answer.
@@ -203,7 +203,7 @@ func shrink(patience, took time.Duration) time.Duration {
 }
 
 func (s *session) beginTerm() (end func()) {
-	term, end := context.WithCancel(s.life)
+	term, end := context.WithCancel(s.lifetime)
 	s.term.Store(&term)
 	return end
 }
@@ -212,11 +212,11 @@ func (s *session) beginTerm() (end func()) {
 // for no quorum, so that its cost to the leader does not grow with the fleet.
 func (s *session) probe(term uint64, endTerm func()) error {
 	for wait := probeInterval; ; {
-		if !poll.Sleep(s.life, wait) {
+		if !poll.Sleep(s.lifetime, wait) {
 			return nil
 		}
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(s.life, s.patience())
+		ctx, cancel := context.WithTimeout(s.lifetime, s.patience())
 		response, err := s.kv.Get(ctx, root, clientv3.WithSerializable(), clientv3.WithCountOnly())
 		cancel()
 		if errors.Is(err, rpctypes.ErrNoLeader) && wait == probeInterval {
@@ -265,10 +265,10 @@ func (s *session) checkRecords(answer any) error {
 // checkQuorum waits for an answer in place of a caller that has given up. If all
 // callers were less patient than the session, it would otherwise never end.
 func (s *session) checkQuorum() {
-	if s.life.Err() == nil && s.checking.CompareAndSwap(false, true) {
+	if s.lifetime.Err() == nil && s.checking.CompareAndSwap(false, true) {
 		go func() {
 			defer s.checking.Store(false)
-			_, _ = s.commit(s.life, nil, []clientv3.Op{clientv3.OpGet(root)}, nil) // only silence matters
+			_, _ = s.commit(s.lifetime, nil, []clientv3.Op{clientv3.OpGet(root)}, nil) // only silence matters
 		}()
 	}
 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 // A function's record is written whole, and etcd takes 1.5 MiB in one request.
@@ -13,6 +15,16 @@ const (
 	// must be kept: both sides of a split, and the one that a rollback would return to.
 	maxRevisionBytes = 448 << 10
 )
+
+// CheckSize fails early for a manifest that would leave its snapshot's description little of maxRevisionBytes.
+func CheckSize(fn manifest.Function) error {
+	const most = 256 << 10
+	if size := len(encode(fn)); size > most {
+		return fmt.Errorf("the manifest takes %d KiB, and may take %d, since each kept revision's is in the catalog; "+
+			"give it a smaller sample or env", size>>10, most>>10)
+	}
+	return nil
+}
 
 // checkRevisionSize fails for a revision that might leave no room for later ones.
 func checkRevisionSize(r Revision) error {

@@ -54,3 +54,12 @@ func TestLargestRevisionsNeverOutgrowTheirRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestRevisionThatWouldLeaveNoRoomForLaterOnesIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	a := newCluster(t, 1, 0).start().join("a")
+	fn, m := largeRevision(250, 256)
+	if _, err := a.Publish(patient(t), fn, m, twoNodes); err == nil || !strings.Contains(err.Error(), "a revision may take 448 KiB") {
+		t.Fatalf("the publish ended with %v", err)
+	}
+}

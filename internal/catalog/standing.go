@@ -35,7 +35,7 @@ func (c *Catalog) SetLeaving(leaving bool) { c.leaving.Store(leaving) }
 
 func (c *Catalog) serveStanding(conn net.Conn, _ string) {
 	defer conn.Close()
-	s := c.standing(c.life)
+	s := c.standing(c.lifetime)
 	conn.SetDeadline(time.Now().Add(maxPatience))
 	io.WriteString(conn, encode(s)) // whoever misses it counts this voter out
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/transport"
 )
 
-// A node whose format is below View.NeededFormat is kept out, so that all who run know the same
+// A node whose format is below View.neededFormat is kept out, so that all who run know the same
 // functions and rank each other alike. From format 3 on, it ends with ErrTooOld by itself. An
 // earlier one would carry on, so the others take its name from it, which ends it. Its rights stay its own.
 
@@ -33,7 +33,7 @@ const (
 // toEvict lists the other members that may be running although they are too old.
 func (c *Catalog) toEvict() (old []Member) {
 	view := c.View()
-	least := min(view.NeededFormat(), selfCheckingFormat)
+	least := min(view.neededFormat(), selfCheckingFormat)
 	for _, m := range view.Members {
 		if m.Format < least && m.counts() && m.Name != c.self.Name {
 			old = append(old, m)
@@ -80,11 +80,11 @@ func (c *Catalog) keepOldNodesOut() {
 			}
 			continue
 		}
-		poll.Sleep(c.life, rand.N(time.Duration(len(view.Members))*evictionSpread))
+		poll.Sleep(c.lifetime, rand.N(time.Duration(len(view.Members))*evictionSpread))
 		for _, m := range c.toEvict() {
 			if err := c.keepOut(m.Name); err != nil {
 				c.log.Debug("a node that is too old stays for now", "member", m.Name, "err", err)
-				poll.Sleep(c.life, minPatience)
+				poll.Sleep(c.lifetime, minPatience)
 			}
 		}
 	}
@@ -92,9 +92,9 @@ func (c *Catalog) keepOldNodesOut() {
 
 // keepOut also marks the member's record. The node rewrites that if it starts again, which every node then hears of.
 func (c *Catalog) keepOut(node string) error {
-	key, needed := memberKey(node), min(c.View().NeededFormat(), selfCheckingFormat)
+	key, needed := memberKey(node), min(c.View().neededFormat(), selfCheckingFormat)
 	var evicted *Member
-	err := c.updateFleet(c.life, []string{key}, func(r *reading) ([]clientv3.Op, error) {
+	err := c.updateFleet(c.lifetime, []string{key}, func(r *reading) ([]clientv3.Op, error) {
 		evicted = nil
 		m, err := decodeJSON[Member](r.get(key))
 		if err != nil || m.Format >= needed || !m.counts() {

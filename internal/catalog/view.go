@@ -29,3 +29,13 @@ func (v *View) Member(name string) (Member, bool) {
 	}
 	return v.Members[i], true
 }
+
+// Draining names the members that are out of service.
+func (v *View) Draining() (names []string) {
+	for _, m := range v.Members {
+		if m.Draining {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}

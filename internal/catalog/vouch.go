@@ -19,7 +19,7 @@ func (c *Catalog) checkVouchers(s *session, accepted bool) error {
 		return nil
 	}
 	keys := []string{vouchedKey, vouchesPrefix, membersPrefix}
-	response, err := s.commit(s.life, nil, gets(keys...), nil)
+	response, err := s.commit(s.lifetime, nil, gets(keys...), nil)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (c *Catalog) checkVouchers(s *session, accepted bool) error {
 		writes = append(writes, put(vouchedKey, term))
 	}
 	if len(writes) > 0 {
-		if _, err := s.commit(s.life, nil, writes, nil); err != nil {
+		if _, err := s.commit(s.lifetime, nil, writes, nil); err != nil {
 			return err
 		}
 	}

@@ -16,10 +16,10 @@ func (c *Catalog) follow(s *session) error {
 	// members in one answer, and not as one event each.
 	select {
 	case <-c.registered:
-	case <-s.life.Done():
+	case <-s.lifetime.Done():
 		return nil
 	}
-	stream, err := etcdserverpb.NewWatchClient(s.conn).Watch(s.life)
+	stream, err := etcdserverpb.NewWatchClient(s.conn).Watch(s.lifetime)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ type watcher struct {
 // watch reads a section, and asks for the changes from there on.
 func (w *watcher) watch(s *section) error {
 	// A large fleet's records may take a while; the probe guards this wait.
-	ctx, cancel := context.WithTimeout(w.session.life, 10*maxPatience)
+	ctx, cancel := context.WithTimeout(w.session.lifetime, 10*maxPatience)
 	defer cancel()
 	seen := w.catalog.current.furthest() // which peers may have moved on since the session began
 	response, err := w.session.kv.Get(ctx, s.prefix, clientv3.WithPrefix())

@@ -52,7 +52,7 @@ func TestACallThatIsGivenUpIsCancelled(t *testing.T) {
 	<-ended
 }
 
-// Version 0.1 knows ten kinds, hangs up on any other, and ignores the seventh.
+// In version 1 of the protocol a header has one of ten kinds, and a node hangs up on any other.
 func TestLaterKindsAreOnesThatTheFirstVersionIgnores(t *testing.T) {
 	for _, k := range []kind{kindCancel, kindFailed, 255} {
 		sent := appendFrame(nil, k, 7)

@@ -62,15 +62,14 @@ func (l *loop) function(name string) *function {
 }
 
 func (l *loop) syncMembers(view *catalog.View) {
-	needed := view.NeededFormat()
-	if len(l.members) > 0 && len(view.Members) == len(l.members) && &view.Members[0] == &l.members[0] && needed == l.neededFormat {
+	if len(l.members) > 0 && len(view.Members) == len(l.members) && &view.Members[0] == &l.members[0] {
 		return
 	}
 	siteOf := map[string]string{l.Name: l.Site}
 	for _, m := range view.Members {
 		siteOf[m.Name] = m.Site
 	}
-	l.members, l.neededFormat, l.fleet = view.Members, needed, plan.NewFleet(siteOf, view.LastToPlan()...)
+	l.members, l.fleet = view.Members, plan.NewFleet(siteOf, view.Draining()...)
 }
 
 func (l *loop) syncCatalog() {

@@ -37,16 +37,15 @@ type loop struct {
 	cuts      atomic.Pointer[cuts]
 	lastHeat  atomic.Pointer[heat.Report]
 
-	born         time.Time
-	agent        *agent.Agent
-	fleet        *plan.Fleet
-	members      []catalog.Member // that fleet was made from
-	neededFormat int              // that fleet was ranked by
-	shared       *dispatch.Node
-	cpu          cpuMeter
-	markOrdered  func()
-	scaleOuts    *scaleOuts
-	deleted      map[string]*function
+	born        time.Time
+	agent       *agent.Agent
+	fleet       *plan.Fleet
+	members     []catalog.Member // that fleet was made from
+	shared      *dispatch.Node
+	cpu         cpuMeter
+	markOrdered func()
+	scaleOuts   *scaleOuts
+	deleted     map[string]*function
 }
 
 type letter struct {

@@ -10,8 +10,7 @@ import (
 // versions can plan together during an upgrade.
 var encoding, _ = cbor.EncOptions{ShortestFloat: cbor.ShortestFloat16}.EncMode()
 
-// An older node passes on a function's words as they came. One bad byte must not
-// cost the whole message, which is about every function.
+// One bad byte in a function's words must not cost the whole message, which is about every function.
 var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 // Encode returns the message as it is sent.

@@ -16,7 +16,7 @@ type Fleet struct {
 	relays []string // every node, beginning with the sites' planners, which are connected to each other
 }
 
-// NewFleet takes each node's site. Nodes that are draining, or are named as if they were, come last for every role.
+// NewFleet takes each node's site. Nodes that are draining come last for every role.
 func NewFleet(siteOf map[string]string, draining ...string) *Fleet {
 	f := &Fleet{nodes: map[string][]string{}, siteOf: siteOf}
 	for node, site := range siteOf {

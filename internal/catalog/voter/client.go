@@ -79,7 +79,7 @@ func (v *Voter) DialLocal(ctx context.Context, seen Seen) (net.Conn, error) {
 
 func (v *Voter) serveClient(remote net.Conn, peer string) {
 	defer remote.Close()
-	ctx, cancel := context.WithTimeout(v.life, silence)
+	ctx, cancel := context.WithTimeout(v.lifetime, silence)
 	defer cancel()
 	remote.SetDeadline(time.Now().Add(silence))
 	var seen Seen
@@ -123,7 +123,7 @@ func (v *Voter) hear(ctx context.Context, node string, seen Seen) error {
 	objects := seen.Term != start.Term && seen.AheadOf(start)
 	wait := objectionTime - time.Since(c.caughtUpAt)
 	switch {
-	case objects && (wait <= 0 || v.config.Recover) && v.life.Err() == nil:
+	case objects && (wait <= 0 || v.config.Recover) && v.lifetime.Err() == nil:
 		return ErrRolledBack
 	case objects:
 		v.end()
@@ -135,5 +135,5 @@ func (v *Voter) hear(ctx context.Context, node string, seen Seen) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	return v.life.Err()
+	return v.lifetime.Err()
 }

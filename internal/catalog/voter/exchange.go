@@ -43,7 +43,7 @@ func (v *Voter) serveRecovery(conn net.Conn) {
 	case askStatus:
 		json.NewEncoder(patient).Encode(voterStatus{Voters: v.names, Running: running != nil, HasLeader: running.status().Leader != 0})
 	case askCommitted:
-		if source, err := v.dialChild(v.life, committedSocket); err == nil {
+		if source, err := v.dialChild(v.lifetime, committedSocket); err == nil {
 			defer source.Close()
 			io.Copy(patient, patientConn{source})
 		}
@@ -60,7 +60,7 @@ func (v *Voter) ask(name string, question byte, limit int64) ([]byte, error) {
 		return nil, err
 	}
 	defer conn.Close()
-	defer context.AfterFunc(v.life, func() { conn.Close() })()
+	defer context.AfterFunc(v.lifetime, func() { conn.Close() })()
 	patient := patientConn{conn}
 	if _, err := patient.Write([]byte{question}); err != nil {
 		return nil, err

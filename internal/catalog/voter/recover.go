@@ -43,7 +43,7 @@ type stuckError struct{ error }
 // recoverAndStart returns nil once the member runs.
 func (v *Voter) recoverAndStart(force bool) error {
 	began, nextLog := time.Now(), 3*time.Second
-	for v.life.Err() == nil {
+	for v.lifetime.Err() == nil {
 		waited := time.Since(began)
 		s, source, err := v.findState(waited, force && (waited > forcedWait || len(v.names) == 1))
 		if err == nil {
@@ -60,9 +60,9 @@ func (v *Voter) recoverAndStart(force bool) error {
 			nextLog = waited + 15*time.Second
 			v.config.Log.Warn("this voter cannot start yet", "err", err)
 		}
-		poll.Sleep(v.life, min(20*time.Millisecond+waited/10, time.Second))
+		poll.Sleep(v.lifetime, min(20*time.Millisecond+waited/10, time.Second))
 	}
-	return v.life.Err()
+	return v.lifetime.Err()
 }
 
 func (v *Voter) findState(waited time.Duration, force bool) (s *state, source string, err error) {

@@ -44,10 +44,10 @@ func (v *Voter) openTunnels() error {
 }
 
 func (v *Voter) runTunnel(listener net.Listener, name string) {
-	for v.life.Err() == nil {
+	for v.lifetime.Err() == nil {
 		local, err := listener.Accept()
 		if err != nil {
-			poll.Sleep(v.life, 20*time.Millisecond)
+			poll.Sleep(v.lifetime, 20*time.Millisecond)
 			continue
 		}
 		go func() {
@@ -61,7 +61,7 @@ func (v *Voter) runTunnel(listener net.Listener, name string) {
 
 func (v *Voter) serveRaft(remote net.Conn) {
 	defer remote.Close()
-	if local, err := v.dialChild(v.life, raftSocket(v.id)); err == nil {
+	if local, err := v.dialChild(v.lifetime, raftSocket(v.id)); err == nil {
 		splice(local, remote)
 	}
 }
@@ -77,7 +77,7 @@ func (v *Voter) votersOnly(serve func(net.Conn)) func(net.Conn, string) {
 }
 
 func (v *Voter) dialVoter(name, proto string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(v.life, dialTimeout)
+	ctx, cancel := context.WithTimeout(v.lifetime, dialTimeout)
 	defer cancel()
 	return v.config.Transport.Dial(ctx, name, v.config.Voters[name], proto)
 }

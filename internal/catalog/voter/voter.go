@@ -64,9 +64,9 @@ type Voter struct {
 	folder  *folder
 	tunnels []net.Listener
 
-	life    context.Context
-	end     context.CancelFunc
-	workers sync.WaitGroup
+	lifetime context.Context
+	end      context.CancelFunc
+	workers  sync.WaitGroup
 
 	mu        sync.Mutex            // held to use the disk, and to start or stop the child
 	child     atomic.Pointer[child] // nil while recovering; written under mu
@@ -83,7 +83,7 @@ func Start(config Config) (*Voter, error) {
 	v := &Voter{config: config, names: slices.Sorted(maps.Keys(config.Voters)), folder: folder, died: make(chan error, 1)}
 	v.recovered = make(chan struct{})
 	v.id = uint64(slices.Index(v.names, config.Name) + 1)
-	v.life, v.end = context.WithCancel(context.Background())
+	v.lifetime, v.end = context.WithCancel(context.Background())
 	if err := v.openTunnels(); err != nil {
 		v.Close()
 		return nil, err
@@ -128,7 +128,7 @@ func (v *Voter) supervise() {
 	announce := sync.OnceFunc(func() { close(v.recovered) })
 	for crashes := 0; ; crashes++ {
 		if err := v.recoverAndStart(force); err != nil {
-			if v.life.Err() == nil {
+			if v.lifetime.Err() == nil {
 				v.config.Fail(err)
 			}
 			return
@@ -137,7 +137,7 @@ func (v *Voter) supervise() {
 		announce()
 		started := time.Now()
 		select {
-		case <-v.life.Done():
+		case <-v.lifetime.Done():
 			return
 		case err := <-v.died:
 			v.config.Log.Error("etcd stopped; recovering it", "err", err)
@@ -145,7 +145,7 @@ func (v *Voter) supervise() {
 		if time.Since(started) > time.Minute {
 			crashes = 0
 		}
-		poll.Sleep(v.life, time.Duration(min(crashes, 10))*500*time.Millisecond)
+		poll.Sleep(v.lifetime, time.Duration(min(crashes, 10))*500*time.Millisecond)
 	}
 }
 
@@ -164,11 +164,11 @@ var errHasLeader = errors.New("it has a leader")
 
 // readDisk returns all that this voter's disk holds. A running member is
 // restarted for it, which also makes it forget any acknowledgement or vote that
-// the asker gave in an earlier life and may no longer be able to honour.
+// the asker gave in an earlier run and may no longer be able to honour.
 func (v *Voter) readDisk() (*state, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if err := v.life.Err(); err != nil {
+	if err := v.lifetime.Err(); err != nil {
 		return nil, err
 	}
 	running := v.child.Load()

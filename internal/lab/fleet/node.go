@@ -46,6 +46,9 @@ func (m *machine) nodeArgs() []string {
 	}
 	args = append(args, m.Policy.NodeFlags(fleet, m.Standby)...)
 	voters := l.voters()
+	if len(voters) == 1 { // a fleet of two, whose disks last for one run
+		args = append(args, "--accept-lone-voter")
+	}
 	for _, voter := range voters {
 		if slices.Contains(voters, self) {
 			args = append(args, "--voter="+l.Nodes[voter].Name+"="+l.addr(voter, peerPort))

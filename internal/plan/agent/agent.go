@@ -268,7 +268,7 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 }
 
 func (a *Agent) admits(now time.Duration, from sender, theirs plan.CatalogVersion) bool {
-	return from.node == a.self || a.lag.admit(now, from.node, theirs)
+	return from.node == a.self || a.lag.admit(now, theirs)
 }
 
 // Take returns the actions gathered since the last call.

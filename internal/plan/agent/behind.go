@@ -20,31 +20,26 @@ type catalogLag struct {
 	awaited int64         // a later revision that another node has named; 0 if none has
 	since   time.Duration // when it first did
 	namedAt time.Duration // when any later revision last was
-	// ahead is the later catalog that each node last named. An earlier version names it in reports, but not in probes.
-	ahead map[string]plan.CatalogVersion
 }
 
 func (c *catalogLag) observe(seen plan.Observation) {
 	if !seen.Offline || seen.Catalog.Epoch != c.own.Epoch || seen.Reached >= c.awaited {
-		c.awaited, c.ahead = 0, nil
+		c.awaited = 0
 	}
 	c.own, c.reached, c.offline = seen.Catalog, seen.Reached, seen.Offline
 }
 
 // admit takes the catalog that another node names, and reports whether to plan for that node.
-func (c *catalogLag) admit(now time.Duration, node string, theirs plan.CatalogVersion) bool {
-	if theirs.Revision == 0 {
-		theirs = c.ahead[node]
-	}
+func (c *catalogLag) admit(now time.Duration, theirs plan.CatalogVersion) bool {
 	switch {
 	case theirs.Revision == 0 || theirs.Epoch != c.own.Epoch: // it may be ahead too
 		return !c.behind(now)
 	case !c.offline || theirs.Revision <= c.reached:
 		return true
 	case c.awaited == 0:
-		c.awaited, c.since, c.ahead = theirs.Revision, now, map[string]plan.CatalogVersion{}
+		c.awaited, c.since = theirs.Revision, now
 	}
-	c.namedAt, c.ahead[node] = now, theirs
+	c.namedAt = now
 	return !c.behind(now)
 }
 

@@ -139,7 +139,7 @@ func TestPlannerThatIsBehindDoesNotSpeakForItsSite(t *testing.T) {
 	}
 }
 
-// An older version names no catalog, so it is turned away only while some node is known to be ahead.
+// A node that names no catalog is turned away only while some node is known to be ahead.
 func TestNodeThatNamesNoCatalogReturnsOnceTheNewerOneIsGone(t *testing.T) {
 	w := toyFleetOf(t, "3", "a0", 8)
 	w.node("a0").catalog.Revision, w.node("a0").offline, w.node("a2").catalog.Revision = 10, true, 11
@@ -149,39 +149,5 @@ func TestNodeThatNamesNoCatalogReturnsOnceTheNewerOneIsGone(t *testing.T) {
 	w.node("a2").dead = true
 	if w.run(2 * tuning.CatchUpWait); w.node("a1").Planner() != "a0" {
 		t.Errorf("a1 has not returned to a0:\n%s", w.show())
-	}
-}
-
-// An earlier version names its catalog in reports, but not in probes.
-func TestNodeWhoseProbesNameNoCatalogStaysAwayFromAPlannerThatIsBehind(t *testing.T) {
-	for _, role := range []string{"planner", "lead"} {
-		w := toyFleetOf(t, "3 2", "a1", 8)
-		w.run(3 * time.Second)
-		stale := w.node("b0")
-		if role == "lead" {
-			stale = w.node(stale.Lead())
-		}
-		for _, n := range w.nodes {
-			n.catalog.Revision = 11
-		}
-		stale.catalog.Revision, stale.offline = 10, true
-		for settled := w.now + 2*tuning.CatchUpWait; w.now < settled+4*tuning.CatchUpWait; w.run(time.Millisecond) {
-			for _, letter := range w.mail {
-				if probe := letter.Message.Probe; probe != nil {
-					probe.Catalog = plan.CatalogVersion{}
-				}
-				if r := letter.Message.Relayed; r != nil && r.Message.Probe != nil {
-					r.Message.Probe.Catalog = plan.CatalogVersion{}
-				}
-			}
-			if w.now > settled && w.plansForOthers(stale.self) {
-				t.Errorf("at %v, a node has returned to the %s that is behind it", w.now, role)
-				break
-			}
-		}
-		stale.catalog.Revision = 11
-		if w.run(3 * time.Second); !w.plansForOthers(stale.self) {
-			t.Errorf("no node has returned to the %s that has caught up", role)
-		}
 	}
 }

@@ -15,9 +15,9 @@ import (
 // Any one peer will do, since only a newer copy of the same catalog is taken.
 
 const (
-	// hearsayInterval is the pause between two rounds of asking. It doubles while no
+	// askingInterval is the pause between two rounds of asking. It doubles while no
 	// peer has etcd, which is when the whole fleet asks.
-	hearsayInterval = 500 * time.Millisecond
+	askingInterval = 500 * time.Millisecond
 	// peersPerRound are asked in the node's own site, and as many in the others.
 	peersPerRound = 2
 	// longestCopy bounds the transfer of a copy that keeps arriving.
@@ -37,11 +37,11 @@ type epochNews struct {
 // given to it now could be neither used nor given back.
 func (c *Catalog) CutOff() bool { return c.secondHand.Load() && !c.following.Load() }
 
-// followPeers runs for the life of the catalog.
+// followPeers runs until the catalog ends.
 func (c *Catalog) followPeers() {
 	var sources, near, far []string // addresses: of peers that had etcd, and of those whose turn is to come
-	for pause := hearsayInterval; poll.Sleep(c.life, pause); {
-		if pause = hearsayInterval; c.following.Load() || !poll.Closed(c.cache.loaded) {
+	for pause := askingInterval; poll.Sleep(c.lifetime, pause); {
+		if pause = askingInterval; c.following.Load() || !poll.Closed(c.cache.loaded) {
 			c.secondHand.Store(false)
 			continue
 		}
@@ -78,7 +78,7 @@ func (c *Catalog) nextPeers(queue *[]string, sameSite bool) (next []string) {
 
 // hear takes what the peers know, until one that has etcd has answered. It returns that one first.
 func (c *Catalog) hear(addrs []string) (sources []string) {
-	ctx, cancel := context.WithTimeout(c.life, longestCopy)
+	ctx, cancel := context.WithTimeout(c.lifetime, longestCopy)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
