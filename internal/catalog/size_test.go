@@ -27,7 +27,8 @@ func TestLargestRevisionsNeverOutgrowTheirRecord(t *testing.T) {
 			a.publish(t, 1)
 			must(t, a.changeFunction(ctx, Command{}, "f", releaseChange, func(f *Function) error {
 				for i := range maxWindows {
-					f.Windows = append(f.Windows, calendar.Window{ID: fmt.Sprintf("%064d", i), Zone: strings.Repeat("z", 64), Start: time.Now(), End: time.Now()})
+					id, now := fmt.Sprintf("%064d", i), time.Now()
+					f.Windows = append(f.Windows, calendar.Window{ID: id, Zone: id, Start: now, End: now})
 				}
 				return nil
 			}))

@@ -104,7 +104,7 @@ func (c *Catalog) keepOut(node string) error {
 		return []clientv3.Op{put(key, m), evict(node)}, nil
 	})
 	if err == nil && evicted != nil {
-		c.log.Warn("keeping a node out, because its version of forktree is too old for this cluster; upgrade it, or `forktree node remove` it",
+		c.log.Warn("keeping out a node whose version of forktree is too old for this cluster; upgrade it, or `forktree node remove` it",
 			"member", node, "its_format", evicted.Format, "needed_format", needed)
 	}
 	return err
