@@ -1,4 +1,4 @@
-# J101: a lone voter whose whole disk is old serves a withdrawn release (open)
+# J101: a lone voter whose whole disk is old serves a withdrawn release
 
 **How it showed.** The only voter came back on an old copy of its whole data folder, while no other node ran. It started, and served the release that was current then.
 Nodes with newer folders refused it and deleted nothing ([C12](bug-c12-another-catalog.md)).
@@ -15,7 +15,7 @@ The two now have the very same disks as if the power had failed before B came. T
 case as it is, and would let any one dead node keep etcd down. Three voters check their disks against each other.
 
 **Tests.** `TestLoneVoterWhoseWholeDiskIsOldShowsNoWithdrawnRelease` fails without the fix. `TestOperatorsWordLetsALoneVoterGoOn` and `TestLoneVoterWaitsForOnlyHalfOfTheMembers` show the ways on.
-`TestLoneVoterWhoseOnlyWitnessMissedAReleaseShowsNoWithdrawnOne` is the case above, an expected failure.
+The case above was an expected failure until its set-up was refused.
 
 **Cost.** A lone voter that restarts while most other nodes are down stays down until they return, or an operator says so. In a cluster of two, it needs the other. Each node makes one more read for each session,
 and one write for each start of the voter. The keys `vouches/` and `vouched` are new; older versions ignore them, and are not waited for.
@@ -26,3 +26,15 @@ By reading, the argument holds for a witness that the old folder does not list, 
 
 **Given up, after an attempt that failed.** Waiting for every member was built and run. The expected failure still served the withdrawn release, and in `TestLoneVoterWaitsForOnlyHalfOfTheMembers` one dead node kept the catalog shut, so it was dropped.
 That no other rule can work is the argument above, and not a run: the disks are those of a power cut, after which the cluster must start.
+
+**Closed by a refusal** (`catalog/lonevoter.go`). A node that has never been a member does not join a lone voter on another machine, unless it is given `--accept-lone-voter`.
+A machine is this one if the voter's address is loopback or one of its own. Asking the voter for its machine's id would see through tunnels, but a voter of 0.2 could not answer.
+The case above remains for clusters that had one voter already, for those that name the risk, and for nodes on one machine whose folders are restored apart.
+`TestNewNodeRefusesALoneVoterOnAnotherMachine` has each node in a network namespace.
+
+**From one voter to three** (`catalog/voter/recover.go`). That was refused, so the only way was a new cluster. Now two nodes are restarted with three `--voter` flags, then the voter, then the rest.
+Each new voter copies the lone one's disk and lists three members in the copy. Raft's own changes of membership were not used, since recovery rests on a log that has none.
+The lone voter converts last. If it went first, the others would find one disk of three voters beside two empty ones, which is what the loss of two disks looks like, and is refused.
+
+`TestOneVoterBecomesThree` does that, kills the former lone voter, writes, and restarts all. Five nodes that 0.2 had founded were also upgraded and grown under load, and all 43,185 requests were answered.
+Each new voter took 10 s to open, waiting for the lone one, whose own restart took 1.1 s.

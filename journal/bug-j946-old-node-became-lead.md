@@ -11,3 +11,5 @@
 **Test.** `TestMemberThatCannotReadAFunctionIsLastToPlan`, which fails without the rule. The tester's case was run again by hand with the old binaries.
 
 **Second reading.** A tester found that the fix causes [J977](bug-j977-old-node-leads-itself.md).
+
+**Since then.** Nodes that are too old [are kept out](versions.md).

@@ -161,7 +161,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J71](bug-j71-generators-with-no-agent.md): generators with no agent repeat in clones (open)
 - [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
 - [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
-- [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release (open)
+- [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release
 - [J102](bug-j102-receipt-forgotten.md): a node that was away for long did not notice that etcd was restored
 - [J110](bug-j110-loop-that-reloads-and-sends.md): a loop that reloads and sends lost its queue
 - [J111](bug-j111-loop-that-a-request-starts.md): an endless loop that a request starts holds each life (open in part)
@@ -353,16 +353,17 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J940](bug-j940-rot-in-one-voter-spreads.md): rot in one running voter's database was served, and spread to the others
 - [J950](bug-j950-snapshots-leave-etcd-no-room.md): replaced snapshots filled the voters' disks, and etcd could never start again
 - [J951](bug-j951-where-the-recovery-flag-goes.md): with two disks lost, nothing said that `--recover-catalog` goes on an empty voter
-- [J960](bug-j960-rot-that-a-scrub-misses.md): a voter misses rot in a record that it has only just written (open)
+- [J960](bug-j960-rot-that-a-scrub-misses.md): a voter misses rot in a record that it has only just written
 - [J942](bug-j942-earlier-scale-undid-a-later-one.md): an earlier `scale` undid a later one when a cut healed
 - [J946](bug-j946-old-node-became-lead.md): an old node that came back became lead, and planned nothing for a function
 - [J948](bug-j948-commands-stuck-to-a-node-without-etcd.md): commands stuck to a node that alone lacked etcd
-- [J965](bug-j965-scale-with-no-agreed-time.md): without an agreed time, an earlier `scale` can undo a later one (open)
+- [J965](bug-j965-scale-with-no-agreed-time.md): without an agreed time, an earlier `scale` can undo a later one
 - [J972](bug-j972-rebooted-node-removed.md): `node remove` took a node that had just come back for dead
 - [J973](bug-j973-hold-from-a-long-outage.md): a hold from a long outage of etcd was never recorded
 - [J976](bug-j976-scale-out-outlived-its-function.md): a deleted function's scale-out came back at its next deploy
 - [J974](bug-j974-rights-in-a-split-site-unused.md): a right that a lead reclaimed in a split site stayed unused
-- [J975](bug-j975-site-of-mostly-old-nodes.md): a site of mostly old nodes runs no function that they cannot read (open)
-- [J977](bug-j977-old-node-leads-itself.md): an old node that comes back can stay a second lead (open)
-- [J978](bug-j978-hold-whose-node-restarts.md): a hold from an outage of etcd is not recorded if its node restarts (open)
+- [J975](bug-j975-site-of-mostly-old-nodes.md): a site of mostly old nodes runs no function that they cannot read
+- [J977](bug-j977-old-node-leads-itself.md): an old node that comes back can stay a second lead
+- [J978](bug-j978-hold-whose-node-restarts.md): a hold from an outage of etcd is not recorded if its node restarts
 - [J979](bug-j979-memory-protection-keys.md): a Node.js clone aborted at its first `fetch` on processors with protection keys
+- [Record size](bug-record-outgrew-etcd.md): a function's record outgrew etcd's limit at its eighth publish

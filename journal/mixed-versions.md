@@ -18,3 +18,5 @@ The two new gateways lost none of 4,592 checkouts in 35 s, and the two old ones 
 - The new commands speak only TLS, and 0.1 has none on loopback.
 
 Not tried: the process runtime, cut links, and an external etcd.
+
+**Since then.** Nodes that are too old [are kept out](versions.md).

@@ -16,7 +16,8 @@ func scaleCommand() *cobra.Command {
 		Short: "Ask for a total of ready instances",
 		Long: `Ask for a total of ready instances, and hold it as a minimum for a while. The
 newest request replaces earlier ones, so a total of 0 lets go. However short
-the hold, it lasts until the request has ended.
+the hold, it lasts until the request has ended. If an outage of etcd leaves it
+unknown which of two requests came last, the larger total holds.
 
 The command ends within 30 s, even if the node that took the request dies, and
 fails if the total was not reached. Above the quota it fills the quota.
