@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
@@ -108,13 +109,15 @@ type Pool struct {
 	instances []*instance // everything that holds a right
 	idle      []*instance // those with a free lane
 	ceiling   *int
-	stopping  bool    // the node is about to exit
-	loading   bool    // a call of Source.Load is under way
-	overlap   float64 // how many requests shared an instance with the one that was answered last
+	startable int  // in the whole site
+	stopping  bool // the node is about to exit
+	loading   bool // a call of Source.Load is under way
 	ready     int
 	starting  int
 	lined     int       // requests that wait at a busy instance
 	queue     list.List // of *waiter
+	running   []running // oldest first
+	alarmed   bool      // see setAlarm
 	firstAt   time.Time // when a pool with no instance last began one, or had it ready
 	failure   string    // of the last fork, if it failed
 	backoff   time.Duration
@@ -124,6 +127,8 @@ type Pool struct {
 	early      chan struct{} // while the source's Stall is pool.Never; closed after
 	learnUntil time.Time     // zero unless the working set is being learnt
 	replacedAt time.Time     // when an instance last made room for a traced one
+
+	expectedStart time.Duration // see expectStarts
 
 	remixer  pool.Remixer
 	wasAlone bool // canaryAlone, when it was last looked at
@@ -207,15 +212,32 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	if !stillRuns || source != nil && source.Whole {
 		p.source = source
 	}
+	p.expectStarts()
 	if p.source == nil {
 		p.forkedFor = snapshot.ID{}
 	} else {
 		p.sizer.Stall, p.shares.Deadline = p.source.Stall, p.source.Function.Deadline
-		p.sizer.CostlyForks = p.source.CostlyForks
+		p.sizer.CostlyForks, p.sizer.Deadline = p.source.CostlyForks || p.source.Cold, p.source.Function.Deadline
 	}
 	p.setEarly(p.source != nil && p.source.Stall >= pool.Never && !p.stopping)
 	p.makeRoomToTrace()
 	p.reconcile()
+}
+
+// expectStarts has the sizer go by the deploy's measurement until it has its own, whenever
+// that changes or clones take the place of replicas.
+func (p *Pool) expectStarts() {
+	if p.source == nil {
+		return
+	}
+	var expected time.Duration
+	if p.source.Cold {
+		expected = p.source.StartTime
+	}
+	if expected != p.expectedStart {
+		p.expectedStart = expected
+		p.sizer.ExpectStarts(expected)
+	}
 }
 
 // ForksFrom reports whether the snapshot is the pool's source, which may outlast its time as the newest.
@@ -244,6 +266,9 @@ type Status struct {
 	Capacity             int
 	Speed                float64
 	Service, StartTime   time.Duration
+	NextReady            time.Duration // these four are as in plan.Local
+	Claimed, Open        float64
+	Free                 int
 	Failure              string // set while forks are held back for it
 	LastFailure          string // set until a fork succeeds
 	Executed             uint64
@@ -261,6 +286,7 @@ func (p *Pool) Status() Status {
 		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
 		Executed: p.executed.Load(), LastFailure: p.failure,
 	}
+	p.describeOpen(&s)
 	if time.Now().Before(p.forkAt) {
 		s.Failure = p.failure
 	}
@@ -268,6 +294,15 @@ func (p *Pool) Status() Status {
 		s.PrivateMemoryCeiling += in.privateBytes
 	}
 	return s
+}
+
+// Local is the pool's part of what its node reports to the planner.
+func (s Status) Local() plan.Local {
+	return plan.Local{
+		Serving: s.Serving, Slow: s.Slow, Speed: s.Speed, Ready: s.Ready, Outgoing: s.Outgoing, Live: s.Live,
+		Rights: s.Rights, Leaving: s.Leaving, Limit: s.Limit, Capacity: s.Capacity, Service: s.Service,
+		StartTime: s.StartTime, NextReady: s.NextReady, Claimed: s.Claimed, Open: s.Open, Free: s.Free,
+	}
 }
 
 // SetCeiling limits the instances beyond what room does; nil is no limit.
@@ -294,7 +329,8 @@ func (p *Pool) allowed() int {
 
 func (p *Pool) state() pool.State {
 	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len() + p.lined, Allowed: p.allowed()}
-	s.Long = p.shares.Long() / p.lanes()
+	s.Lanes = p.lanes()
+	s.Long = p.shares.Long() / s.Lanes
 	s.Mixed = p.sizer.Keep > 0 && p.mixed()
 	if p.source != nil {
 		s.Limit = s.Allowed
@@ -305,6 +341,10 @@ func (p *Pool) state() pool.State {
 	if p.split() && p.nextIdle() < 0 {
 		s.Idle = 0
 	}
+	if s.Idle == 0 {
+		s.Overdue, s.Longest = p.olderThan(p.sizer.OverdueAfter())
+		s.StartingFor = p.startingFor()
+	}
 	return s
 }
 
@@ -312,6 +352,7 @@ func (p *Pool) state() pool.State {
 // after everything that could change that count.
 func (p *Pool) reconcile() {
 	want := p.sizer.Want(time.Since(p.born), p.state())
+	p.setAlarm()
 	if p.mixed() {
 		p.reconcileMix(want)
 		return

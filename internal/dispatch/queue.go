@@ -46,14 +46,14 @@ type Answer struct {
 func (p *Pool) Outlook() (wait, service time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.outlook()
+	return p.outlook(p.state())
 }
 
-func (p *Pool) outlook() (wait, service time.Duration) {
-	if wait = p.sizer.Wait(p.state()); p.canaryAlone() {
+func (p *Pool) outlook(state pool.State) (wait, service time.Duration) {
+	if wait = p.sizer.Wait(state); p.canaryAlone() {
 		wait = pool.Never
 	}
-	return wait, time.Duration(float64(p.sizer.Pace()) * max(p.overlap, 1))
+	return wait, p.sizer.Duration()
 }
 
 // Run gives the request to the first instance that is free, if there is one
@@ -89,6 +89,7 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 	defer p.mu.Unlock()
 	release := p.releaseWhenRecovered
 	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
+	p.stopRunning(joined)
 	p.shares.Leave(time.Since(p.born), joined, took)
 	switch in.slow = occupied; {
 	case occupied:
@@ -105,11 +106,14 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 	default:
 		// Planning counts in whole instances. Requests beyond those that an instance really
 		// works on at once only wait for each other inside it.
-		p.overlap = max(in.concurrency, float64(min(in.busy, in.lanes)))
-		if took = time.Duration(float64(took) / p.overlap); joined.Long {
-			p.sizer.ServedLong(took)
+		share := time.Duration(float64(took) / max(in.concurrency, float64(min(in.busy, in.lanes))))
+		if joined.Long {
+			p.sizer.ServedLong(share)
 		} else {
-			p.sizer.Served(took, whole)
+			p.sizer.Served(share, whole)
+		}
+		if !joined.Long && in.lanes > 1 {
+			p.sizer.Ran(took)
 		}
 		in.unseen++
 	}

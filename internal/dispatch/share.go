@@ -13,33 +13,53 @@ import (
 // share of the instances. The function has not seen the request.
 var ErrOverShare = errors.New("the client has had its share")
 
-// OutlookFor is Outlook for a client's request, and also says whether that may join the queue.
-func (p *Pool) OutlookFor(client fair.Client) (wait, service time.Duration, admitted bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	wait, service = p.outlook()
-	q := fair.Queue{Lanes: p.possibleLanes()}
-	if p.ready > 0 && wait < pool.Never {
-		q.Wait = wait
-	}
-	return wait, service, p.shares.Admits(time.Since(p.born), client, q)
+// A Prospect is what a client's request would find here.
+type Prospect struct {
+	Wait, Service             time.Duration
+	Standing, Stranded, Grows bool // as in route.Question
+	Admitted                  bool // it may join the queue
 }
 
-// possibleLanes counts those of the forks that a queue would bring, with mu held.
-func (p *Pool) possibleLanes() int { return p.sizer.Capacity(p.state()) * p.lanes() }
+// ProspectFor is Outlook for a client's request.
+func (p *Pool) ProspectFor(client fair.Client) (o Prospect) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	state := p.state()
+	o.Wait, o.Service = p.outlook(state)
+	o.Standing, o.Stranded, o.Grows = p.sizer.Standing(state), p.sizer.Stranded(state), p.sizer.Grows(state)
+	q := fair.Queue{Lanes: p.sizer.Shareable(state, p.startable)}
+	if p.ready > 0 && o.Wait < pool.Never && !o.Grows {
+		q.Wait = o.Wait
+	}
+	o.Admitted = p.shares.Admits(time.Since(p.born), client, q)
+	return o
+}
+
+// possibleLanes counts those of the starts that a queue would bring, with mu held.
+func (p *Pool) possibleLanes() int { return p.sizer.Shareable(p.state(), p.startable) }
+
+// SetStartable takes route.Table.Startable.
+func (p *Pool) SetStartable(instances int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.startable = instances
+}
 
 // lanes is how many requests an instance takes at once, with mu held.
 func (p *Pool) lanes() int {
-	if len(p.instances) == 0 {
-		return 1
+	switch {
+	case len(p.instances) > 0:
+		return p.instances[len(p.instances)-1].lanes
+	case p.source != nil:
+		return p.source.Function.Lanes()
 	}
-	return p.instances[len(p.instances)-1].lanes
+	return 1
 }
 
 // acquireFor is acquire within the client's share. Unless it fails, the caller must
 // tell shares when the request leaves.
 func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.Time) (_ *instance, _ *fair.Request, err error) {
-	r, lanes, held := p.join(client)
+	r, held := p.join(client)
 	if held {
 		return nil, nil, p.hold(ctx, client, startBy)
 	} else if r == nil {
@@ -66,21 +86,23 @@ func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if started = p.shares.Start(time.Since(p.born), r, lanes); !started {
+	if started = p.shares.Start(time.Since(p.born), r, p.possibleLanes()); !started {
 		return nil, nil, ErrOverShare
 	}
 	in.slow = in.slow || r.Long
+	p.running = append(p.running, running{r, in, time.Now()})
 	return in, r, nil
 }
 
 // join returns no request if the client's are held, or if it has had its share.
-func (p *Pool) join(client fair.Client) (_ *fair.Request, lanes int, held bool) {
+func (p *Pool) join(client fair.Client) (_ *fair.Request, held bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if lanes = p.possibleLanes(); p.shares.Holds(time.Since(p.born), client, lanes) {
-		return nil, lanes, true
+	lanes := p.possibleLanes()
+	if p.shares.Holds(time.Since(p.born), client, lanes) {
+		return nil, true
 	}
-	return p.shares.Join(time.Since(p.born), client, lanes), lanes, false
+	return p.shares.Join(time.Since(p.born), client, lanes), false
 }
 
 // holdStep is how often a held request looks again. It is held for about as long as one request takes.

@@ -130,11 +130,15 @@ func (f *Function) SetSnapshotUnreachable(unreachable bool) { f.noSnapshot.Store
 
 // SetRoutes takes the planner's advice.
 func (f *Function) SetRoutes(table *route.Table) {
+	f.pool.SetStartable(table.Startable)
 	f.mu.Lock()
 	f.router.SetTable(f.gateway.now(), table, f.gateway.peers.Connect)
+	free := f.router.Free()
 	f.mu.Unlock()
 	if f.pool.Parked() && f.wouldForward() {
 		f.pool.Recheck()
+	} else if free > 0 {
+		f.pool.Reroute(free)
 	}
 }
 

@@ -96,6 +96,10 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 	if trouble == overloaded && f.noSnapshot.Load() {
 		trouble = noSnapshot
 	}
+	if trouble == overloaded {
+		trouble.writeWithRetry(x, id, f.retryAfter())
+		return
+	}
 	trouble.write(x, id)
 }
 

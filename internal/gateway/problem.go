@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -49,9 +50,14 @@ var (
 )
 
 func (p *problem) write(x *Exchange, requestID abi.Field) {
+	p.writeWithRetry(x, requestID, 1)
+}
+
+// writeWithRetry is write, with the seconds that a 429 tells the client to wait.
+func (p *problem) writeWithRetry(x *Exchange, requestID abi.Field, seconds int) {
 	header := []abi.Field{{Name: "Content-Type", Value: "application/problem+json"}}
 	if p.status == http.StatusTooManyRequests {
-		header = append(header, abi.Field{Name: "Retry-After", Value: "1"})
+		header = append(header, abi.Field{Name: "Retry-After", Value: strconv.Itoa(seconds)})
 	}
 	body, _ := json.Marshal(struct { // strings, a number and a truth value cannot fail
 		Type       string `json:"type"`

@@ -31,19 +31,21 @@ func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.
 // sees to that. What this node believes of the function is only a guess at what will be accepted.
 func (f *Function) place(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time, repeatable bool) (dispatch.Answer, *problem) {
 	worst, client := overloaded, clientOf(request)
+	// A rerouted request had a place in this node's queue. It goes to a free lane if it can, or else gets that place back.
+	rerouted := false
 	for tries := 0; tries < route.MaxForwards && !f.gateway.givenUp.Load(); tries++ {
 		var answer dispatch.Answer
 		var trouble *problem
-		switch choice, admitted := f.choose(client, origin, due); {
+		switch choice, admitted := f.choose(client, origin, due, rerouted); {
 		case choice.Verdict == route.Forward:
 			reply := f.forward(ctx, choice, request, due, repeatable)
-			if reply.problem == overloaded && route.Misrouted(origin, reply.wait) {
+			if reply.problem == overloaded && (route.Misrouted(origin, reply.wait) || origin == route.Client && f.hasSpare()) {
 				tries--
 			}
 			answer, trouble = reply.answer, reply.problem
 		case !admitted:
 			trouble = overShare
-		case choice.Verdict == route.Refuse:
+		case choice.Verdict == route.Refuse && !(rerouted && origin == route.Client):
 			return answer, worst
 		default:
 			run := f.pool.Run
@@ -59,7 +61,7 @@ func (f *Function) place(ctx context.Context, dst, request []byte, origin route.
 			if errors.Is(err, dispatch.ErrRecheck) || errors.Is(err, runtime.ErrNotStarted) {
 				tries-- // both use up something finite: a new table, an instance
 			}
-			trouble = problemOf(err)
+			trouble, rerouted = problemOf(err), errors.Is(err, dispatch.ErrRecheck) && f.seesFreeLanes()
 		}
 		if trouble == nil {
 			return answer, nil
@@ -84,6 +86,9 @@ func (f *Function) place(ctx context.Context, dst, request []byte, origin route.
 			// A client that is seldom refused may well have room on another node.
 			if origin != route.Client || f.pause(ctx, client) > time.Until(due)/4 {
 				break
+			}
+			if f.expectsInstanceBy(due) { // its share grows with the instances
+				tries--
 			}
 		}
 		if ctx.Err() != nil && !worst.mayHaveRun {
@@ -118,20 +123,23 @@ func problemOf(err error) *problem {
 
 // choose routes a request. After a verdict of Forward the caller must call forward.
 // Any other verdict holds only if the client is admitted here.
-func (f *Function) choose(client fair.Client, origin route.Origin, due time.Time) (_ route.Choice, admitted bool) {
-	wait, service, admitted := f.pool.OutlookFor(client)
-	if !admitted {
-		wait = pool.Never
-	} else if wait == 0 {
+func (f *Function) choose(client fair.Client, origin route.Origin, due time.Time, rerouted bool) (_ route.Choice, admitted bool) {
+	here := f.pool.ProspectFor(client)
+	if !here.Admitted {
+		here.Wait = pool.Never
+	} else if here.Wait == 0 {
 		return route.Choice{Verdict: route.Queue}, true
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	choice := f.router.Choose(f.gateway.now(), route.Question{Origin: origin, Budget: time.Until(due), Wait: wait, Service: service})
+	choice := f.router.Choose(f.gateway.now(), route.Question{
+		Origin: origin, Budget: time.Until(due), Wait: here.Wait, Service: here.Service,
+		Standing: here.Standing, Stranded: here.Stranded || rerouted && here.Standing, Grows: here.Grows,
+	})
 	if choice.Verdict == route.Forward {
 		f.router.Sent(choice.Node) // before another request's Choose replaces the estimate that it records
 	}
-	return choice, admitted
+	return choice, here.Admitted
 }
 
 // wouldForward reports whether a new request would go to another node.

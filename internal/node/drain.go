@@ -184,6 +184,8 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 	if len(*dr.loop.functions.Load()) > 0 {
 		pause(2 * planningRound) // one for new planners to take over
 		await("other nodes to get its images", imagePatience, func() bool { return !dr.loop.expecting() })
+		relieved, patience := dr.loop.watchRelief()
+		await("its instances' successors to be ready", patience, relieved)
 		dr.enter(unlisted)
 		pause(planningRound)
 	}

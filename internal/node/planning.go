@@ -1,6 +1,10 @@
 package node
 
 import (
+	"hash/crc32"
+	"slices"
+	"time"
+
 	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
@@ -8,8 +12,6 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
-	"hash/crc32"
-	"slices"
 )
 
 // observe is all that the agent learns of the node.
@@ -26,14 +28,12 @@ func (l *loop) observe() plan.Observation {
 		private += status.PrivateMemoryCeiling
 		f.use.Observe(l.now(), status.Live > 0, f.record.Spec.Idle)
 		l.syncCopySearch(f, counters.Refused)
-		seen.Functions = append(seen.Functions, plan.Local{
-			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Arrived: f.inMemory, Parents: f.parents,
-			Standby: f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f)),
-			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Outgoing: status.Outgoing, Live: status.Live,
-			Rights: status.Rights, Leaving: status.Leaving, Limit: status.Limit, Capacity: status.Capacity,
-			Service: status.Service, StartTime: status.StartTime, Lost: f.front.Lost(),
-			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites, Urgent: f.takeover.Urgent(l.now()),
-		})
+		local := status.Local()
+		local.Function, local.Snapshot, local.Copy, local.Arrived, local.Parents = f.name, f.snapshot.String(), f.copy, f.inMemory, f.parents
+		local.Standby = f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f))
+		local.Entered, local.FromOtherSites = counters.Entered, counters.FromOtherSites
+		local.Lost, local.Urgent = f.front.Lost(), f.takeover.Urgent(l.now())
+		seen.Functions = append(seen.Functions, local)
 		if f.canary != nil {
 			seen.Functions = append(seen.Functions, f.canary.local(f, status.Live))
 		}
@@ -126,6 +126,25 @@ func (l *loop) expecting() (expecting bool) {
 		})
 	})
 	return expecting
+}
+
+// watchRelief returns a check that other nodes have taken over from this one's instances, and the longest that a start may take.
+func (l *loop) watchRelief() (check func() bool, patience time.Duration) {
+	reliefs := map[*function]*plan.Relief{}
+	l.do(func() {
+		for _, f := range *l.functions.Load() {
+			reliefs[f], patience = &plan.Relief{}, max(patience, f.record.Spec.WarmupTimeout)
+		}
+	})
+	return func() bool {
+		all := true
+		l.do(func() {
+			for f, relief := range reliefs {
+				all = relief.Check(l.now(), f.pool.Status().Ready, f.outlook) && all
+			}
+		})
+		return all
+	}, patience
 }
 
 // understate makes the node's report and its pools follow the phase.

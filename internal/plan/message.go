@@ -107,6 +107,13 @@ type Local struct {
 
 	Service   time.Duration // 0 if unknown
 	StartTime time.Duration
+	// NextReady is how soon the first of the instances that are starting should be ready, if starts are slow.
+	NextReady time.Duration `cbor:",omitempty"`
+
+	// Of the requests that are open now. Claimed is the fewest instances that the slow ones need, and
+	// Open the most that all of them could keep busy.
+	Claimed, Open float64 `cbor:",omitempty"`
+	Free          int     `cbor:",omitempty"` // lanes
 
 	// Requests since the node started, from clients and from other sites.
 	// Refused ones count too.
@@ -158,8 +165,10 @@ type Outlook struct {
 	// they heard of that hold. They may have died before it was asked for.
 	Unconfirmed int `cbor:",omitempty"`
 	Outgoing    int `cbor:",omitempty"` // those of FleetReady that are being replaced
-	FleetRoom   int // of the nodes that the lead can reach
-	FleetHeld   int // their rights
+	// Lasting are those of FleetReady that may stay, and Starting the instances that are on their way.
+	Lasting, Starting int `cbor:",omitempty"`
+	FleetRoom         int // of the nodes that the lead can reach
+	FleetHeld         int // their rights
 	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.
 	FleetWanted int `cbor:",omitempty"`
 	// Awaiting says that other rights went out of reach so lately that they may
@@ -234,6 +243,11 @@ type SiteSummary struct {
 
 	// Of Ready, those that rights and room allow, and those that are kept for the floor.
 	Lasting, Kept int `cbor:",omitempty"`
+	// Starting are the instances that nodes have been asked for or have begun, and that are not ready.
+	Starting int `cbor:",omitempty"`
+	// Successors are the rights that it needs beyond Ready, to start slow instances before it ends those that they replace.
+	Successors int `cbor:",omitempty"`
+	Free       int `cbor:",omitempty"` // lanes
 
 	// Elsewhere are ready too, but left out of Ready by a hold that names other nodes.
 	Elsewhere int  `cbor:",omitempty"`

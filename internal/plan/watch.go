@@ -23,6 +23,11 @@ type Ending struct {
 	Failure string // empty if all the instances are ready
 }
 
+// StillStarting is the reason of a scale-out whose report was due before its starts had ended.
+func StillStarting(instances int) string {
+	return fmt.Sprintf("%d are still starting, and will serve once they are ready", instances)
+}
+
 // Check takes the node's latest outlook. It must be called at the deadline too.
 func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	wanted := w.Hold.Instances
@@ -67,6 +72,8 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 		end.Failure = "the instances were not ready in time; " + o.Refusal
 	case o.Outgoing > 0:
 		end.Failure = "a release was still replacing the instances"
+	case o.Starting > 0 && o.FleetReady+o.Starting >= wanted:
+		end.Failure = "the instances were not ready in time; " + StillStarting(o.Starting)
 	default:
 		end.Failure = "the instances were not ready in time; the nodes' events say why, unless etcd is down with rights on the move"
 	}

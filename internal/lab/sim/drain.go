@@ -69,6 +69,17 @@ func (n *node) until(patience time.Duration, done func() bool, next func()) {
 func (n *node) unlist() {
 	n.until(imagePatience, func() bool {
 		return !slices.ContainsFunc(n.deployments, func(d *deployment) bool { return d.routes != nil && d.routes.Expecting && len(d.instances) > 0 })
+	}, n.awaitRelief)
+}
+
+func (n *node) awaitRelief() {
+	reliefs := make([]plan.Relief, len(n.deployments))
+	n.until(drainTimeout, func() bool {
+		all := true
+		for i, d := range n.deployments {
+			all = reliefs[i].Check(n.now, d.ready, d.outlook) && all
+		}
+		return all
 	}, func() {
 		n.enter(unlisted)
 		n.after(planningRound, func() {

@@ -45,6 +45,7 @@ type visit struct {
 	due    time.Duration // for the answer to leave; the budget, until it arrives
 
 	queuedAt, startBy time.Duration // while it is queued
+	rerouted          bool
 
 	// While it is forwarded.
 	call   *conn
@@ -83,26 +84,35 @@ func (d *deployment) setRoutes(table *route.Table) {
 	if d.router.SetTable(d.now, table, d.connect); !wasLost && d.router.Lost(d.now) {
 		d.agent.Stir(d.age())
 	}
-	if d.state().Parked() && d.choose(route.Client, d.now+d.Scenario.Deadline).Verdict == route.Forward {
+	if d.state().Parked() && d.choose(route.Client, d.now+d.Scenario.Deadline, false).Verdict == route.Forward {
 		d.recheck()
+	} else if len(d.queue) > 0 {
+		d.reroute(d.router.Free())
 	}
 }
 
-func (d *deployment) choose(origin route.Origin, due time.Duration) route.Choice {
-	wait := d.wait()
+func (d *deployment) choose(origin route.Origin, due time.Duration, rerouted bool) route.Choice {
+	state := d.state()
+	wait := d.sizer.Wait(state)
 	if wait == 0 {
 		return route.Choice{Verdict: route.Queue}
 	}
-	return d.router.Choose(d.now, route.Question{Origin: origin, Budget: due - d.now, Wait: wait, Service: d.sizer.Pace()})
+	return d.router.Choose(d.now, route.Question{
+		Origin: origin, Budget: due - d.now, Wait: wait, Service: d.sizer.Pace(),
+		Standing: d.sizer.Standing(state), Grows: d.sizer.Grows(state),
+		Stranded: d.sizer.Stranded(state) || rerouted && d.sizer.Standing(state),
+	})
 }
 
 // serve makes one attempt to find the request an instance.
 func (v *visit) serve() {
 	d := v.here
-	switch choice := d.choose(v.origin, v.due); choice.Verdict {
-	case route.Refuse:
+	rerouted := v.rerouted
+	v.rerouted = false
+	switch choice := d.choose(v.origin, v.due, rerouted); {
+	case choice.Verdict == route.Refuse && !(rerouted && v.origin == route.Client):
 		v.end(v.worst)
-	case route.Forward:
+	case choice.Verdict == route.Forward:
 		v.forward(choice)
 	default:
 		v.startBy = d.now + route.StartBy(v.due-d.now, d.sizer.Pace())
@@ -164,7 +174,7 @@ func (v *visit) replied(r result, quote time.Duration) {
 	v.here.router.Replied(v.here.now, v.call.other.node.name, quote)
 	if r.refusal() {
 		v.here.router.Refused(v.here.now, v.call.other.node.name)
-		if route.Misrouted(v.origin, quote) {
+		if route.Misrouted(v.origin, quote) || v.origin == route.Client && v.here.router.HasSpare() {
 			v.tries--
 		}
 	}

@@ -83,7 +83,8 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	n.agent = agent.New(m.name, w.fleet, w.Policy.Plan, n.random)
 	for _, f := range w.functions {
 		n.deployments = append(n.deployments, &deployment{
-			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never, sizer: pool.Sizer{Automatic: w.Policy.Plan.Automatic(), CostlyForks: w.Costs.Servers && !w.Policy.Cold},
+			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never,
+			sizer:  pool.Sizer{Automatic: w.Policy.Plan.Automatic(), CostlyForks: w.Costs.Servers, Deadline: w.Scenario.Deadline},
 			router: route.New(m.name, w.fleet.Rank(m.name), n.random, n.usable),
 		})
 	}
@@ -264,6 +265,7 @@ func (n *node) observe() plan.Observation {
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(), Lost: d.router.Lost(d.now),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()),
 		}
+		d.describeOpen(&seen.Functions[i])
 		if n.lacksLedger { // a gift would not reach it
 			seen.Functions[i].Ceiling, seen.Functions[i].Checking = new(d.purse.Held()), true
 		}

@@ -41,6 +41,7 @@ type deployment struct {
 	lastRequest             time.Duration
 
 	sizer           pool.Sizer
+	cold, alarmed   bool // its instances start as replicas; see setAlarm
 	purse           quota.Purse
 	source          forkSource
 	forkedFor       *snapshot
@@ -73,6 +74,10 @@ func (d *deployment) setSource(from forkSource) {
 		d.forkedFor = nil
 	}
 	d.sizer.Stall = d.source.stall
+	if d.Policy.Cold && d.now >= d.zero && !d.cold {
+		d.cold, d.sizer.CostlyForks = true, true
+		d.sizer.ExpectStarts(d.fn.ColdStart)
+	}
 	d.reconcile()
 }
 
@@ -104,6 +109,10 @@ func (d *deployment) state() pool.State {
 	if len(d.queue) > 0 {
 		s.Oldest = d.now - max(d.queue[0].queuedAt, d.firstAt)
 	}
+	if s.Idle == 0 {
+		s.Overdue, s.Longest = d.olderThan(d.sizer.OverdueAfter())
+		s.StartingFor = d.startingFor()
+	}
 	return s
 }
 
@@ -112,6 +121,7 @@ func (d *deployment) wait() time.Duration { return d.sizer.Wait(d.state()) }
 // reconcile forks or retires towards the wanted count.
 func (d *deployment) reconcile() {
 	want := d.sizer.Want(d.now, d.state())
+	d.setAlarm()
 	if d.mixed() {
 		d.reconcileMix(want)
 		return

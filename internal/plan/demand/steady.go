@@ -3,6 +3,8 @@ package demand
 import (
 	"math"
 	"time"
+
+	"github.com/forktree/forktree/internal/plan/pool"
 )
 
 // A count shrinks once need has stayed below one instance fewer, by some margin,
@@ -36,7 +38,7 @@ func (s *Steady) Update(now time.Duration, need float64, startTime time.Duration
 		low := &s.lows[i]
 		low.peak = max(low.peak, need)
 		isLow := need <= float64(s.count-1)*(1-fall.margin)
-		if isLow && now-low.since < fall.patience+4*startTime {
+		if isLow && now-low.since < fall.patience+pool.KeptStarts*startTime {
 			continue
 		}
 		if isLow {

@@ -34,8 +34,10 @@ func (t Trend) Add(other Trend) Trend {
 
 // measuredSlope is the rise in requests a second each second, and the standard
 // deviation that it would have if the rate were steady.
-func (t Trend) measuredSlope() (slope, deviation float64) {
-	tau := smoothing.Seconds()
+func (t Trend) measuredSlope() (slope, deviation float64) { return t.slopeOver(smoothing.Seconds()) }
+
+// slopeOver is measuredSlope, for filters whose time constant is tau seconds.
+func (t Trend) slopeOver(tau float64) (slope, deviation float64) {
 	return (t.Once - t.Twice) / tau, math.Sqrt(max(t.Once, 1/tau)/(4*tau)) / tau
 }
 
@@ -48,8 +50,9 @@ func (t Trend) Surging() bool {
 
 // Slope is the rise in requests a second each second, less what chance could
 // explain.
-func (t Trend) Slope() float64 {
-	slope, deviation := t.measuredSlope()
+func (t Trend) Slope() float64 { return believed(t.measuredSlope()) }
+
+func believed(slope, deviation float64) float64 {
 	noise := significance * deviation
 	if math.Abs(slope) <= noise {
 		return 0

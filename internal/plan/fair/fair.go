@@ -55,7 +55,7 @@ type Shares struct {
 
 // A Queue is the node's, as a request finds it.
 type Queue struct {
-	Wait  time.Duration // 0 if no instance is ready, since that wait is no client's fault
+	Wait  time.Duration // 0 if it is for an instance to start, since that wait is no client's fault
 	Lanes int           // requests that the node can run at once, with the forks that it could make
 }
 

@@ -29,6 +29,10 @@ type function struct {
 	pinnedAt       time.Duration // when that was first seen
 	minimumMetAt   time.Duration // or when the function was first seen
 
+	// See needsStandIn.
+	standIn       bool
+	unservedSince time.Duration
+
 	// The ends of the two waits in spreadMinimum. The first is zero until that has run.
 	fitsDueAt, spreadsUntil time.Duration
 }
@@ -78,6 +82,8 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		c.counted = append(c.counted, &counted{SiteSummary: s, name: site.Name, index: i})
 		c.outlook.FleetReady += s.Ready
 		c.outlook.Outgoing += s.Outgoing
+		c.outlook.Lasting += s.Lasting
+		c.outlook.Starting += s.Starting
 		c.outlook.Refusal = cmp.Or(c.outlook.Refusal, s.Refusal)
 		c.outlook.FleetRoom += s.Room
 		c.outlook.FleetHeld += s.Rights

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/share"
@@ -31,13 +32,17 @@ func (c *census) divideFloor(hold plan.Hold) {
 	if awaitsFits {
 		total = min(total, max(hold.Instances, live, c.fn.Quota/4, 1))
 	}
+	standIn := c.needsStandIn() && total == 0
+	if standIn {
+		total = min(1, c.outlook.FleetHeld)
+	}
 	if total == 0 {
 		return
 	}
 	if c.outlook.FleetReady >= total || c.floorTotal != total {
 		c.floorTotal, c.floorMetAt = total, c.Now
 	}
-	stuck := c.Now > c.floorMetAt+2*tuning.RightsPatience
+	stuck := standIn || c.Now > c.floorMetAt+2*tuning.RightsPatience
 	// The odd instances stay where they are, or go where the image is.
 	sites := slices.Clone(c.counted)
 	slices.SortStableFunc(sites, func(a, b *counted) int {
@@ -54,7 +59,7 @@ func (c *census) divideFloor(hold plan.Hold) {
 		func(s *counted) (int, int) {
 			return min(s.Want, usable(s)) * btoi(s.Useful > 0 && (!overdue || s.Spendable > 0)), s.Want
 		},
-		func(s *counted) (int, int) { return min(s.Live, s.Rights), s.Room },
+		func(s *counted) (int, int) { return min(s.Live, s.Rights, s.Room), s.Room },
 		func(s *counted) (int, int) { return min(usable(s), s.Spendable) * btoi(overdue), s.Room },
 		func(s *counted) (int, int) { return s.Spendable * btoi(overdue), s.Room },
 		func(s *counted) (int, int) { return usable(s) * btoi(stuck), s.Room },
@@ -73,6 +78,21 @@ func (c *census) divideFloor(hold plan.Hold) {
 			sites[i].plan.Prepare = int(tuning.FloorHeadroom * float64(floor))
 		}
 	}
+}
+
+// needsStandIn says that one instance must run for a site that has requests and cannot start its own.
+// Where starts are slow a site with no instance is offered no requests, so none would start otherwise.
+func (c *census) needsStandIn() bool {
+	at := slices.IndexFunc(c.counted, func(s *counted) bool { return s.Want > 0 && s.Live == 0 })
+	if at < 0 || !c.policy.Automatic() {
+		c.standIn, c.unservedSince = false, 0
+		return false
+	}
+	if c.unservedSince == 0 || slices.ContainsFunc(c.counted, func(s *counted) bool { return len(s.Serving)+len(s.Arriving)+s.Live > 0 }) {
+		c.unservedSince = c.Now
+	}
+	c.standIn = c.standIn || c.Now > c.unservedSince+tuning.RightsPatience*time.Duration(btoi(c.counted[at].Room > 0))
+	return c.standIn
 }
 
 // spreadMinimum is for the start of a minimum that fills the quota, none of whose instances can move later.

@@ -102,6 +102,9 @@ func (c *census) account(s *counted) quota.Account {
 	a := quota.Account{Name: s.name, Held: s.Rights, Used: s.Live, Useful: s.Useful, Room: s.Room}
 	a.First = s.Pins.Running + s.plan.Unpinned // a minimum comes before named nodes that cannot start yet
 	a.Needed = min(s.Room, max(s.plan.Outlook.Floor, s.staged))
+	if s.Successors > 0 {
+		a.Needed = max(a.Needed, s.Ready+s.Elsewhere+s.Successors)
+	}
 	if c.policy.Automatic() && (s.Useful > 0 || c.imports[s.name] != nil) {
 		a.Needed = min(s.Room, max(a.Needed, s.Want, int(math.Ceil(s.load/tuning.Utilization))))
 	}

@@ -18,6 +18,7 @@ type Mix struct {
 	Live         int // all that hold a right, those on their way out too
 	Limit        int
 	Failing      bool // the last fork failed
+	Cold         bool // the successors are replicas
 
 	// CanaryIdle says that requests wait beside a canary that has had its share.
 	CanaryIdle bool

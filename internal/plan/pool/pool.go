@@ -14,9 +14,6 @@ const (
 	tolerance = 12 * time.Millisecond
 	// linger is how long an instance outlives the reason for it.
 	linger = 200 * time.Millisecond
-	// slowStart is the start time beyond which room for an instance is no
-	// longer as good as an instance.
-	slowStart = 100 * time.Millisecond
 	// firstGuess stands in for the service time until a request has been timed.
 	firstGuess = 5 * time.Millisecond
 )
@@ -28,6 +25,14 @@ const Never = time.Hour
 type State struct {
 	Ready, Idle, Starting int
 	Queued                int
+	// Lanes is how many requests an instance takes at once; 0 means 1.
+	Lanes int
+	// Overdue is the requests that have run for longer than Sizer.OverdueAfter, and Longest is the age
+	// of the oldest. They matter only while nothing is Idle.
+	Overdue int
+	Longest time.Duration
+	// StartingFor is the age of the oldest instance that is starting.
+	StartingFor time.Duration
 	// Long is the instances that long requests hold or wait for. The queue moves without them.
 	Long int
 	// Oldest is how long the first in the queue has waited. It starts again when a
@@ -41,6 +46,11 @@ type State struct {
 	// Mixed says that the instances are of several revisions. It matters only with a Keep.
 	Mixed bool
 }
+
+func (s State) lanes() int { return max(s.Lanes, 1) }
+
+// stuck is the instances that the queue moves without.
+func (s State) stuck() int { return max(s.Long, s.Overdue/s.lanes()) }
 
 // firstForkPatience is how long requests count on a node's first instance. A node
 // that has never forked cannot know that it will be slow.
@@ -57,25 +67,27 @@ type Sizer struct {
 	Target    int
 	Keep      int  // ready instances that a held total needs, though they are beyond Target
 	Automatic bool // forks for its own queue, beyond Target
-	// CostlyForks says that a fork keeps a core busy for as long as it takes, as a server's restore does.
+	// CostlyForks says that a start keeps a core busy for as long as it takes, as a server's restore or a replica's does.
 	CostlyForks bool
+	Deadline    time.Duration // the function's
 	// Stall is how long a request is expected to wait for pages: 0 on a whole image,
 	// and Never while clones may be started but would not answer in time.
 	Stall time.Duration
 
-	service time.Duration // of requests on a whole image
-	pace    time.Duration // the same, of the last few
-	sample  time.Duration // what the newest instance's sample request took
-	start   time.Duration
-	served  int
+	service  time.Duration // of requests on a whole image
+	pace     time.Duration // the same, of the last few
+	sample   time.Duration // what the newest instance's sample request took
+	start    time.Duration
+	duration time.Duration // see Ran
+	served   int
 
 	// While instances are starting: since when none has become ready, and how long ago that was.
 	awaiting             bool
 	awaitedSince, waited time.Duration
 
-	lingering   int
-	lingerUntil time.Duration
-	wanted      int // by the last Want
+	lingering lingering
+	queues    lingering // what the node's own queue has asked for, if starts are slow
+	wanted    int       // by the last Want
 }
 
 // Served records how long a request held its instance.
@@ -138,18 +150,6 @@ func (s *Sizer) Pace() time.Duration {
 	return s.pace
 }
 
-// StartTime is the recent time from deciding on a local fork to its being ready.
-// One that is still under way counts as soon as it has taken longer.
-func (s *Sizer) StartTime() time.Duration { return max(s.start, s.waited) }
-
-func (s *Sizer) timeStarting(now time.Duration, state State) {
-	awaiting := state.Starting > 0 && s.Stall == 0
-	if !awaiting || !s.awaiting {
-		s.awaitedSince = now
-	}
-	s.awaiting, s.waited = awaiting, now-s.awaitedSince
-}
-
 // Kept is the ready instances that must stay for a held total. A mix runs
 // more than is wanted of it, and would grow without end if those counted too.
 func (s *Sizer) Kept(state State) int {
@@ -171,7 +171,7 @@ func (s *Sizer) Capacity(state State) int {
 	if s.lastResort(state) {
 		return 0
 	}
-	if s.Automatic && s.StartTime() < slowStart {
+	if s.Automatic && s.StartTime() < SlowStart {
 		return max(state.Ready, state.Limit)
 	}
 	return state.Ready
@@ -180,26 +180,52 @@ func (s *Sizer) Capacity(state State) int {
 // Want is how many instances the node should have, starting ones included.
 func (s *Sizer) Want(now time.Duration, state State) int {
 	s.timeStarting(now, state)
-	want := s.Target
-	if s.Automatic && state.Queued > 0 {
-		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+min(s.Stall, tolerance)) / float64(s.drainTime())))
-		want = max(want, min(state.Long+drain, state.Ready+state.Queued))
+	own := 0
+	if s.Automatic {
+		own = min(max(s.forQueue(state), s.besideLong(state)), state.Limit)
 	}
-	if s.Automatic && state.Long > 0 {
-		want = max(want, state.Long+1)
+	if s.start >= SlowStart {
+		own = s.queues.update(now, own, KeptStarts*s.start)
 	}
-	if want = min(want, state.Limit); want >= s.lingering || now >= s.lingerUntil {
-		s.lingering, s.lingerUntil = want, now+linger
-	}
-	s.wanted = max(min(s.lingering, state.Limit), s.Kept(state))
+	want := s.lingering.update(now, min(max(s.Target, own), state.Limit), linger)
+	s.wanted = max(min(want, state.Limit), s.Kept(state))
 	return s.wanted
 }
 
-// drainTime is how soon a queue should be gone. A costly fork is not made for one that
+// forQueue is the instances that the queue calls for. A node that has none, and cannot
+// have one in time, leaves it to the planner, or each node that a request enters would start its own.
+func (s *Sizer) forQueue(state State) int {
+	if state.Queued == 0 || state.Ready == 0 && s.startsLate() && s.CostlyForks {
+		return 0
+	}
+	laneEach := state.Ready + (state.Queued+state.lanes()-1)/state.lanes()
+	switch {
+	case !s.needsALaneEach(state):
+		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+min(s.Stall, tolerance)) / float64(s.drainTime())))
+		return min(state.stuck()+drain, laneEach)
+	case s.startsLate():
+		return min(lateGrowth*max(state.Ready, 1), laneEach)
+	}
+	return laneEach
+}
+
+// besideLong leaves an instance for short requests. Where none can be started in time, further
+// long ones are refused before they queue, so there must be instances ready for those too.
+func (s *Sizer) besideLong(state State) int {
+	switch {
+	case state.Long == 0:
+		return 0
+	case s.startsLate():
+		return 2 * (state.Long + 1)
+	}
+	return state.Long + 1
+}
+
+// drainTime is how soon a queue should be gone. A costly start is not made for one that
 // will be gone before it ends, since it would slow the instances that are draining it.
 func (s *Sizer) drainTime() time.Duration {
 	if s.CostlyForks {
-		return min(max(s.StartTime(), tolerance), slowStart)
+		return max(s.StartTime(), tolerance)
 	}
 	return tolerance
 }
@@ -227,16 +253,26 @@ func (s *Sizer) Wait(state State) time.Duration {
 	}
 	work := time.Duration(state.Queued+1) * (s.Pace() + s.Stall)
 	wait := Never
-	if state.Ready > state.Long {
-		wait = work / time.Duration(state.Ready-state.Long)
+	if stuck := state.stuck(); state.Ready > stuck {
+		wait = work / time.Duration(state.Ready-stuck)
+	} else if state.Ready > state.Long { // a request that is overdue is expected to take as long again
+		wait = state.Longest + work/time.Duration(state.Ready-state.Long)
 	}
-	// However slow forks are, those that have begun will share the queue.
-	capacity := s.Capacity(state)
+	// However slow starts are, those that have begun will share the queue.
+	capacity := s.Reach(state)
 	if s.Stall == 0 {
 		capacity = max(capacity, min(state.Ready+state.Starting, state.Limit))
 	}
 	if capacity > max(state.Ready, state.Long) {
-		wait = min(wait, tolerance+s.StartTime()+max(0, work/time.Duration(capacity-state.Long)-s.Pace()))
+		start := s.StartTime()
+		if state.Queued < state.Starting*state.lanes() || capacity <= state.Ready+state.Starting {
+			start = s.NextReady(state)
+		}
+		behind := max(0, work/time.Duration(capacity-min(state.stuck(), capacity-1))-s.Pace())
+		if state.Queued < (capacity-state.Ready)*state.lanes() {
+			behind = 0
+		}
+		wait = min(wait, tolerance+start+behind)
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
 	return max(wait, state.Oldest) + s.Stall

@@ -5,6 +5,8 @@ import "time"
 const (
 	// notice is long enough for a node's report to reach whoever waits for a total.
 	notice = 300 * time.Millisecond
+	// coldNotice is also long enough for a spare right to come from another site, so that a replica can start beside its predecessor.
+	coldNotice = 3 * time.Second
 
 	// A canary that yields its right does so for yieldFactor times what the change
 	// took, within these bounds, so that changing over wastes little of that right.
@@ -41,7 +43,11 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	if r.outgoing = m.Outdated + max(0, m.Main.Open-main) + max(0, m.Canary.Open-canary); m.Failing {
 		r.outgoing = 0
 	}
-	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+notice
+	wait := notice
+	if m.Cold {
+		wait = coldNotice
+	}
+	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+wait
 	return m.Next(want)
 }
 

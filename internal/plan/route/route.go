@@ -24,6 +24,11 @@ type Table struct {
 	Planned bool
 	// Expecting says that more capacity is about to appear.
 	Expecting bool
+	// NextInstance is how soon the site can have one more, or 0 if it cannot. It is
+	// given only where starts or requests are slow.
+	NextInstance time.Duration `cbor:",omitempty"`
+	// Startable is how many more instances its nodes have the image, rights and room for. It is given as Peer.Free is.
+	Startable int `cbor:",omitempty"`
 	// Senders is how many nodes may turn to the same node of another site at once.
 	Senders int `cbor:",omitempty"`
 	// Further are the other sites that serve. Only a node that is Lost is sent them.
@@ -34,6 +39,7 @@ type Table struct {
 type Peer struct {
 	Node   string
 	Weight float64
+	Free   int `cbor:",omitempty"` // lanes, when it last reported; given only while requests are slow
 }
 
 // Standby is the weight of a site that is listed only in case it is needed.
@@ -44,6 +50,7 @@ type Site struct {
 	Nodes     []string
 	Weight    float64
 	RoundTrip time.Duration
+	Free      int `cbor:",omitempty"` // as in Peer
 }
 
 // entrances is how many of another site's nodes each node sends to. It bounds
@@ -86,6 +93,8 @@ type Question struct {
 	Budget  time.Duration // until the answer must leave this node
 	Wait    time.Duration // in this node's queue
 	Service time.Duration
+	// See pool.Sizer.
+	Standing, Stranded, Grows bool
 }
 
 // A Router routes one function's requests on one node.
@@ -97,7 +106,8 @@ type Router struct {
 	table  *Table
 	quotes map[string]*quote
 	toll   toll
-	due    time.Duration // when the request last chosen for should be answered
+	// When the last request was chosen for, and when it should be answered.
+	chosenAt, due time.Duration
 
 	shutOut  bool          // some site of the table has no node that answers
 	detour   int           // whose entrances are being dialled too, counted on from rank
@@ -110,6 +120,7 @@ type quote struct {
 	wait      time.Duration
 	at        time.Duration
 	sentSince int
+	owedSince time.Duration   // when due last ceased to be empty
 	due       []time.Duration // of the outstanding requests, oldest first
 	window    window
 	// vacant says that the node had no instance to offer. It is listed by mistake,
@@ -137,6 +148,7 @@ func New(self string, rank int, random *rand.Rand, usable func(node string) bool
 func (r *Router) SetTable(now time.Duration, t *Table, connect func(node string)) {
 	t = r.widen(now, t, connect)
 	r.table = t
+	r.hearOfFreeLanes(now)
 	for _, p := range t.Peers {
 		if p.Node != r.self {
 			connect(p.Node)
@@ -189,7 +201,11 @@ func Misrouted(origin Origin, wait time.Duration) bool { return origin == Client
 
 // StartBy is how much of its budget a request may spend in a queue. The rest is
 // for running it, and for the way back to the client.
+// One that cannot end in time whenever it starts may as well wait.
 func StartBy(budget, service time.Duration) time.Duration {
+	if service >= budget && service > pool.SlowRequest {
+		return budget * 7 / 8
+	}
 	return max(budget*7/8-2*service, budget/2)
 }
 
@@ -203,11 +219,19 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	if q.Wait <= patience {
 		return Choice{Verdict: Queue}
 	}
+	r.chosenAt = now
 	// Estimates are rough, so only part of the budget is promised away.
 	affordable := max(q.Budget*2/3-q.Service, q.Budget/4)
 	best, bestCost := Choice{}, time.Duration(1<<62)
-	if q.Wait <= affordable {
+	if q.Stranded && q.Origin == SameSite && r.freeInSite() > 0 {
+		return best // the sender can reach those lanes
+	}
+	// A wait for a start is no rough estimate, and makes nobody else wait longer.
+	if q.Wait <= affordable || q.Standing && q.Grows && q.Wait <= StartBy(q.Budget, q.Service) {
 		best, bestCost = Choice{Verdict: Queue}, q.Wait-patience/2-r.toll.at(now)
+		if q.Stranded {
+			bestCost = q.Wait // slow requests raise the toll, though their hops cost no more than others
+		}
 	}
 	alone := true    // no other node with an instance is answering
 	untried := false // some node may have room for more than it has yet been sent
@@ -245,18 +269,25 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 		consider(r.drawSite(byWeight), -waived)
 		consider(r.drawSite(byWeight), -waived)
 	}
+	var unfree time.Duration // the handicap of a peer that may have nothing but slow requests to wait behind
+	if q.Origin != SameSite && r.freeInSite() > 0 {
+		unfree = pool.SlowRequest
+		consider(r.drawPeer(byFreeLanes), 0)
+		consider(r.drawPeer(byFreeLanes), 0)
+	}
 	if q.Origin != SameSite && (!export || bestCost > patience/2) {
-		consider(r.drawPeer(), 0)
-		consider(r.drawPeer(), 0)
+		consider(r.drawPeer(byPlan), unfree)
+		consider(r.drawPeer(byPlan), unfree)
 	}
 	for tries := 0; q.Origin == Client && tries < 3 && bestCost > maxPatience; tries++ {
 		c := r.drawSite(evenly) // the weights may be those of a lead that has died
 		consider(c, c.RoundTrip)
-		consider(r.drawPeer(), 0)
+		consider(r.drawPeer(byPlan), unfree)
 	}
 	// A node with no instance is not overloaded, and its peers' silence may be a hiccup.
-	stranded := alone && q.Wait >= pool.Never
-	if best.Verdict == Refuse && q.Origin == Client && (r.table.Expecting || r.connecting() || stranded || untried) {
+	vacant := alone && q.Wait >= pool.Never
+	hopeful := r.table.Expecting || r.connecting() || vacant || untried || q.Standing && r.HasSpare()
+	if best.Verdict == Refuse && q.Origin == Client && hopeful {
 		best.Verdict = Park
 	}
 	return best
@@ -273,6 +304,9 @@ func (r *Router) Sent(node string) {
 	if q == nil {
 		q = &quote{}
 		r.quotes[node] = q
+	}
+	if len(q.due) == 0 {
+		q.owedSince = r.chosenAt
 	}
 	q.sentSince++
 	q.due = append(q.due, r.due)
@@ -301,21 +335,25 @@ func (r *Router) Refused(now time.Duration, node string) {
 
 // estimate is the quoted wait, less what has drained since, plus what this node
 // has sent since. A node that has gone silent thus gets dearer with each request.
+// Slow requests add no more than others, as they may well have a lane each.
 func (r *Router) estimate(now time.Duration, node string, service time.Duration) time.Duration {
 	q := r.quotes[node]
 	if q == nil {
 		return 0
 	}
-	return max(0, q.wait-(now-q.at)) + time.Duration(min(q.sentSince, len(q.due)))*service/4
+	return max(0, q.wait-(now-q.at)) + time.Duration(min(q.sentSince, len(q.due)))*min(service/4, maxPatience)
 }
 
-func (r *Router) drawPeer() Choice {
+func byPlan(p Peer) float64      { return p.Weight }
+func byFreeLanes(p Peer) float64 { return float64(p.Free) }
+
+func (r *Router) drawPeer(weight func(Peer) float64) Choice {
 	peers := r.table.Peers
 	first := draw(r.random, peers, func(p Peer) float64 {
 		if p.Node == r.self {
 			return 0
 		}
-		return p.Weight
+		return weight(p)
 	})
 	for i := range peers {
 		if node := peers[(first+i)%len(peers)].Node; node != r.self && r.usable(node) {

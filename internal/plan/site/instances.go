@@ -19,7 +19,12 @@ func (s *survey) size() {
 		return demand.Staff(load.Forecast(ahead) * service.Seconds())
 	}
 	room := s.total(func(n *surveyed) int { return n.room })
-	s.want = s.steady.Update(s.Now, min(staffFor(tuning.ReactionTime+s.startTime, s.service), float64(room)), s.startTime)
+	ahead := tuning.ReactionTime + s.startTime
+	busy := demand.Busy(s.foresight.Rate(s.Now, load, ahead), s.service, ahead, s.open, s.claimed)
+	if s.startsSlowly() {
+		busy /= tuning.SlowStartFill
+	}
+	s.want = s.steady.Update(s.Now, min(demand.Staff(busy), float64(room)), s.startTime)
 	if s.Now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
 	}
@@ -27,8 +32,14 @@ func (s *survey) size() {
 	if s.policy.Automatic() {
 		rights := s.total(func(n *surveyed) int { return n.Rights })
 		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.lookahead, cmp.Or(s.calmService, s.service)))), rights))
+		if s.claimed > 0 || s.startsSlowly() { // the forecast for copies sees neither open requests nor that far
+			s.prepare = max(s.prepare, min(s.want, rights))
+		}
 	}
 }
+
+// startsSlowly says that an instance is worth more where it is than an even spread is.
+func (s *survey) startsSlowly() bool { return s.startTime > demand.NearFuture }
 
 // assignInstances gives demand to the nodes that can meet it now. A hold can
 // wait, so it is spread over the nodes whose image is still on its way as well.
@@ -46,6 +57,9 @@ func (s *survey) assignInstances() {
 		}
 	}
 	if s.policy.Automatic() {
+		if s.startsSlowly() {
+			raise(s.want, func(n *surveyed) int { return min(n.Live, n.Limit) })
+		}
 		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.fast()) })
 		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -22,6 +23,11 @@ func (s *survey) brisk(n *surveyed) bool {
 // useful is the rights that a node with the image should have in hand. They are
 // stranded if it dies, so it gets no more than a quarter of the quota unasked.
 func (s *survey) useful(n *surveyed) int { return min(n.room, (s.fn.Quota+3)/4) }
+
+// forSuccessor is the rights with which a node can start a slow instance before it ends the one that this replaces, or 0.
+func (s *survey) forSuccessor(n *surveyed) int {
+	return min(n.room, n.Ready+1) * btoi(n.Outgoing > 0 && n.StartTime >= pool.SlowStart)
+}
 
 func (s *survey) moveRights() {
 	if s.Now < s.rebalanceAt && len(s.leaving) == 0 {
@@ -49,6 +55,7 @@ func (s *survey) moveRights() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
+		a.Needed = max(a.Needed, s.forSuccessor(n))
 		n.recall = s.recalled && mayRecall
 		switch {
 		case short && s.brisk(n):

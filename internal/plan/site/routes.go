@@ -2,7 +2,9 @@ package site
 
 import (
 	"slices"
+	"time"
 
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -16,8 +18,13 @@ func (s *survey) routes() *route.Table {
 	// A request sent to a node without instances makes it fork one, so such nodes
 	// are offered only if there are no others.
 	running := s.total(func(n *surveyed) int { return n.Ready })
+	slowRequests := s.claimed > 0 || s.service > pool.SlowRequest
+	if slowRequests || s.startTime >= pool.SlowStart {
+		t.NextInstance = s.nextInstance()
+	}
 	for _, n := range s.members {
 		t.Expecting = t.Expecting || n.receiving()
+		t.Startable += max(0, n.Limit-n.Ready) * btoi(slowRequests && n.fast() && s.policy.Automatic())
 		if n.Capacity == 0 {
 			continue
 		}
@@ -27,7 +34,7 @@ func (s *survey) routes() *route.Table {
 		spare += max(0, capacity-own)
 		if instances := max(n.Ready, min(n.target, n.Capacity), btoi(running == 0)); instances > 0 {
 			carries := tuning.Utilization * n.worth() * float64(instances)
-			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: max(carries/10, carries-own)})
+			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: max(carries/10, carries-own), Free: n.Free * btoi(slowRequests)})
 		}
 	}
 	if len(t.Peers) > 0 {
@@ -35,4 +42,18 @@ func (s *survey) routes() *route.Table {
 	}
 	t.Expecting = t.Expecting || len(t.Peers)+len(t.Sites) == 0
 	return t
+}
+
+// nextInstance is how soon the site can have one more instance, or 0 if quota or room allow none.
+func (s *survey) nextInstance() (next time.Duration) {
+	o, room := s.plan.Outlook, s.total(func(n *surveyed) int { return max(0, n.room-n.Ready) })
+	if s.policy.Automatic() && room > 0 && o.FleetReady < o.FleetHeld {
+		next = tuning.ReactionTime + s.startTime
+	}
+	for _, n := range s.members {
+		if n.NextReady > 0 && (next == 0 || n.NextReady < next) {
+			next = n.NextReady
+		}
+	}
+	return next
 }

@@ -89,5 +89,8 @@ func (s *survey) obstacle(wanted int) string {
 	if s.want == 0 {
 		return "the demand ended first"
 	}
+	if starting := s.total(func(n *surveyed) int { return n.Live - n.Ready }); starting > 0 && s.startsSlowly() {
+		return plan.StillStarting(starting)
+	}
 	return "the image or the instances were not ready in time"
 }

@@ -23,6 +23,7 @@ type function struct {
 	// requests down, which must not be taken as a reason to move more of them.
 	calmService time.Duration
 	steady      demand.Steady
+	foresight   demand.Foresight
 	activeAt    time.Duration
 	quietAt     time.Duration // when requests last came slower than tuning.SustainedRate
 
@@ -62,7 +63,8 @@ type survey struct {
 
 	entry, imported demand.Trend
 	service         time.Duration
-	timed           bool // service was measured in this site
+	timed           bool    // service was measured in this site
+	claimed, open   float64 // see plan.Local
 	startTime       time.Duration
 	job             heat.Job      // a copy to one more node
 	copyTime        time.Duration // until a typical node would serve
@@ -102,6 +104,11 @@ func (n *surveyed) expected() bool { return n.equipped() && !n.late }
 func (n *surveyed) lasting() int { return min(n.Ready, n.Limit) }
 func (n *surveyed) kept() int    { return min(n.lasting(), n.Keep) }
 
+// starting leaves out what a node has failed to start, or may not keep.
+func (n *surveyed) starting() int {
+	return max(0, min(max(n.target, n.Live), n.room)-n.Ready) * btoi(n.Refusal == "")
+}
+
 // runs is also true of a node that can fork no more, but keeps clones for a floor.
 func (n *surveyed) runs() bool { return n.Serving || n.lasting() > 0 }
 
@@ -136,6 +143,7 @@ func (p *step) survey(fn *plan.Function) *survey {
 		}
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
 		service.Add(r.Ready, r.Service)
+		s.claimed, s.open = s.claimed+r.Claimed, s.open+r.Open
 		if r.StartTime > 0 {
 			startTimes = append(startTimes, r.StartTime)
 		}
@@ -229,6 +237,8 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
 		sum.Leaving += n.Leaving
+		sum.Starting += n.starting()
+		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Outgoing += min(ready, n.Outgoing)
 		sum.Checking = sum.Checking || n.Checking
@@ -249,7 +259,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Users, sum.LargestRoom = sum.Users+btoi(n.usesRights()), max(sum.LargestRoom, n.room)
 		sum.Sluggish += btoi(s.sluggish(n))
 		if n.Capacity > 0 {
-			sum.Serving = append(sum.Serving, n.Name)
+			sum.Serving, sum.Free = append(sum.Serving, n.Name), sum.Free+n.Free
 		}
 	}
 	if s.Doubtful {

@@ -85,6 +85,10 @@ const (
 	StandbyStripes = 4
 )
 
+// SlowStartFill is how busy instances are planned to be if they start slowly. The rest
+// carries a rise until it has been noticed and more have started. journal/slow-starts.md has the evidence.
+const SlowStartFill = 0.7
+
 // Requests between sites.
 const (
 	// Utilization is how busy a site's instances may be before it spills.

@@ -1,0 +1,21 @@
+package plan
+
+import "time"
+
+// reliefSettles outlasts the gap between a successor's image, or its right, and the report of its start.
+const reliefSettles = 500 * time.Millisecond
+
+// A Relief decides when a draining node may end its instances of one function. Its zero value is ready to use.
+type Relief struct {
+	watching   bool
+	startingAt time.Duration // when an instance was last on its way
+}
+
+// Check takes the instances that the node has ready, and its latest outlook. The node is relieved once others
+// run what the function needs, or once none is starting, as when the quota has no room for a successor.
+func (r *Relief) Check(now time.Duration, ready int, o Outlook) (relieved bool) {
+	if o.Starting > 0 || !r.watching {
+		r.watching, r.startingAt = true, now
+	}
+	return ready == 0 || o.Lasting >= max(1, o.FleetWanted) || now >= r.startingAt+reliefSettles
+}

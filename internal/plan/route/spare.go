@@ -1,0 +1,63 @@
+package route
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/pool"
+)
+
+// Replies carry the quotes and open the windows, and slow requests bring none for a long
+// time. The free lanes in the planner's table then stand in for them.
+
+// HasSpare reports whether another node of the site has a free lane, or the site can have
+// more instances. A client's request is then not refused before its time is up.
+func (r *Router) HasSpare() bool { return r.table.NextInstance > 0 || r.freeInSite() > 0 }
+
+// NextInstance is Table.NextInstance.
+func (r *Router) NextInstance() time.Duration { return r.table.NextInstance }
+
+// Serves reports whether the table names another node that can serve.
+func (r *Router) Serves() bool {
+	return len(r.table.Sites) > 0 || len(r.table.Peers) > 1 || len(r.table.Peers) == 1 && r.table.Peers[0].Node != r.self
+}
+
+// Free is the free lanes of the other nodes that answer, in this site and beyond.
+func (r *Router) Free() int {
+	free := r.freeInSite()
+	for _, s := range r.table.Sites {
+		if s.Free > 0 && r.firstUsable(s, r.rank*entrances) != "" {
+			free += s.Free
+		}
+	}
+	return free
+}
+
+func (r *Router) freeInSite() (free int) {
+	for _, p := range r.table.Peers {
+		if p.Free > 0 && p.Node != r.self && r.usable(p.Node) {
+			free += p.Free
+		}
+	}
+	return free
+}
+
+// hearOfFreeLanes takes the table's word on the nodes that have owed a reply for longer than the table is old.
+func (r *Router) hearOfFreeLanes(now time.Duration) {
+	hear := func(node string, free int, roundTrip time.Duration) {
+		q := r.quotes[node]
+		if q != nil && len(q.due) > 0 && now > max(q.at, q.owedSince)+pool.SlowRequest+2*roundTrip {
+			earned := max(q.window.earned, len(q.due)+min(free, len(q.due)))
+			*q = quote{at: now, due: q.due, window: window{earned: earned}}
+		}
+	}
+	for _, p := range r.table.Peers {
+		if p.Free > 0 {
+			hear(p.Node, p.Free, 0)
+		}
+	}
+	for _, s := range r.table.Sites {
+		for i := 0; i < len(s.Nodes) && s.Free > 0; i++ {
+			hear(s.Nodes[i], s.Free, s.RoundTrip)
+		}
+	}
+}
