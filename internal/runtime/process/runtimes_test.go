@@ -35,11 +35,20 @@ const buildCompiled = "g++ -w -rdynamic -o server server.cc"
 
 const plainNode = `require('http').createServer((q, r) => r.end(q.url === '/draw' ? 'served' : '')).listen(8080);`
 
+const plainPerl = `use IO::Socket::INET; $SIG{PIPE} = 'IGNORE';
+my $server = IO::Socket::INET->new(LocalAddr => '127.0.0.1:8080', Listen => 16);
+while (1) {
+    my $client = $server->accept or next;
+    sysread $client, my $request, 65536;
+    print $client "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nserved";
+}`
+
 func TestProgramWhoseGeneratorsAreNotRenewedIsRefusedUntilItIsNamed(t *testing.T) {
 	refused := func(executable, cause, file, source, build string, command ...string) func(*testing.T) {
 		return func(t *testing.T) {
 			testenv.Tool(t, "g++")
 			testenv.Tool(t, "node")
+			testenv.Tool(t, "perl")
 			_, err := deploySource(t, file, source, build, command)
 			for _, want := range []string{"the server runs " + executable + ",", cause, "shared_generators: [" + executable + "]"} {
 				if !strings.Contains(fmt.Sprint(err), want) {
@@ -66,6 +75,7 @@ func TestProgramWhoseGeneratorsAreNotRenewedIsRefusedUntilItIsNamed(t *testing.T
 		"static":                refused("server", unknown, "server.cc", plain, buildCompiled+" -static", "./server"),
 		"like Deno":             refused("server", unknown, "server.cc", likeDeno, buildCompiled, "./server"),
 		"like Deno, under node": refused("server", unknown, "server.cc", likeDeno, buildCompiled, "sh", "-c", startsIt),
+		"Perl in taint mode":    refused("perl", "without -T", "app.pl", plainPerl, "", "perl", "-T", "app.pl"),
 		"node with no addons":   refused("node", "--no-addons", "app.js", plainNode, "", "node", "--no-addons", "app.js"),
 	})
 }

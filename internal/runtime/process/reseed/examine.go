@@ -48,7 +48,7 @@ var byExport = map[string]source{
 	"Py_Initialize": {activeMark, "Python's module random", keepEnvironment + ", in version 3.8 or later, and without -E, -I or -S", true},
 	"JNI_GetCreatedJavaVMs": {activeMark, "Java's generators",
 		keepEnvironment + ", with the launcher java and the module java.instrument", true},
-	"perl_parse":        {activeMark, "Perl's rand", keepEnvironment, true},
+	"perl_parse":        {activeMark, "Perl's rand", keepEnvironment + ", and without -T", true},
 	"ruby_init":         {activeMark, "Ruby's rand, sample and shuffle", keepEnvironment, true},
 	"php_mt_srand":      {library, "PHP's mt_rand", keepEnvironment, true},
 	"tsrm_get_ls_cache": {"", "the mt_rand of a thread-safe PHP", "use a build of PHP that is not thread-safe", true},

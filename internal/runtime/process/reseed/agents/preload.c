@@ -170,6 +170,8 @@ WEAK void JLI_Launch(void);
 WEAK void ruby_init(void);
 WEAK void perl_parse(void);
 
+#define TEXT(word) #word
+#define NUMBER(macro) TEXT(macro)
 #define NODE_AGENT "--require " DIR "/node.cjs"
 #define JAVA_AGENT \
 	"-agentpath:" DIR "/preload.so -Xbootclasspath/a:" DIR "/java.jar -javaagent:" DIR "/java.jar -Dorg.crac.Core.Compat=forktree.crac"
@@ -238,10 +240,8 @@ __attribute__((constructor)) static void bring_agents(void)
 		prepend("RUBYOPT", "-r" DIR "/ruby.rb", " ");
 		show_active();
 	}
-	if (perl_parse) {
-		prepend("PERL5OPT", "-I" DIR "/perl -MForktree", " ");
-		show_active();
-	}
+	if (perl_parse)
+		prepend("PERL5OPT", "-I" DIR "/perl -MForktree=" NUMBER(SYS_mmap), " ");
 	if (JLI_Launch && java_takes_agents())
 		prepend("JAVA_TOOL_OPTIONS", JAVA_AGENT, " ");
 	else if (JLI_Launch)

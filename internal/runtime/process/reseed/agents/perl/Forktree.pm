@@ -36,6 +36,14 @@ sub fork_worker () {
     return CORE::fork();
 }
 
+# A deploy tells by this mapping that the process's agent is at work. preload.c passes the number of mmap.
+sub import {
+    my ($mmap, $PROT_NONE, $MAP_PRIVATE) = ($_[1] + 0, 0, 2);
+    local $!;
+    open my $active, '<', '/forktree/active' or return;
+    syscall $mmap, 0, 1, $PROT_NONE, $MAP_PRIVATE, fileno $active, 0;
+}
+
 @INC = grep { $_ ne '/forktree/perl' } @INC;
 if (in_parent()) { # a process that a clone starts needs none of this
     *CORE::GLOBAL::rand  = \&draw;
