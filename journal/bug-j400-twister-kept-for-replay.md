@@ -1,4 +1,4 @@
-# J400: a twister that was kept to replay start-up's draws is renewed (open)
+# J400: a twister that was kept to replay start-up's draws is renewed (closed)
 
 **Showed.** A C++ server seeded an `mt19937` from `random_device`, kept a copy, and drew. In a clone the copy no longer gave that number. Before [J71](bug-j71-generators-with-no-agent.md)'s renewal it did.
 
@@ -15,3 +15,5 @@ request does with the copy: one needs its next number to be the same in all clon
 **Second reading.** The proof was only read, and holds: the two tests' servers have the same memory. Twisters from a `seed_seq` are now renewed too, so their kept copies share this bug and its warning.
 
 **Given up: two cases that need opposite treatment look the same.** A deploy that leaves a lagging copy as it is was built and run. The replay was then right, and two clones of the other test's server drew the same id, so it was dropped.
+
+**Closed by replicas and the contract.** Memory is no longer patched, so the copy replays. With `clone:` the program is refused as any compiled one is, until `shared_generators` names it. The expected failure became a row of the tests in [the table](clone-contract-generators.md).

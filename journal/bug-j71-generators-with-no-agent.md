@@ -1,4 +1,4 @@
-# J71: generators with no agent repeat in clones (open)
+# J71: generators with no agent repeat in clones (closed)
 
 **Showed.** After `srand(time(NULL))`, every clone drew the same from `rand`. So did Perl's, once the parent had drawn. See [F16](bug-f16-common-generators.md).
 
@@ -43,3 +43,5 @@ A static glibc's table is run backwards to its seed (`reseed/table.go`, `TestRan
 
 **Given up, after an attempt that failed.** The preloaded library was changed to renew a state of `rand_r` that is off the stack and first drawn from in a clone, and run. Ids from a word that held the time of start-up then differed.
 But a server that shuffles by a copy of that word got other numbers than from the original, and a constant state differed in each clone, so it was dropped. Nothing was built for engines that are compiled in: by argument their word is the same case, with no call to stand before.
+
+**Closed by replicas and the contract.** A replica seeds its own. Under `clone:` a compiled program is refused until `shared_generators` names it, and memory is no longer searched or patched. A state that an interpreted program holds is the hook's to seed. The expected failure became a row of the tests in [the table](clone-contract-generators.md).

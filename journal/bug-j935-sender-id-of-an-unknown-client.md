@@ -1,4 +1,4 @@
-# J935: clones share the producer id or session of an unknown client (open)
+# J935: clones share the producer id or session of an unknown client (closed)
 
 **Showed.** It is what the fixes of [J931](bug-j931-shared-kafka-producer-id.md) and [J932](bug-j932-shared-mongodb-session.md) leave. They renew or refuse by what each known client keeps in memory. The author of that work found it.
 
@@ -8,3 +8,5 @@ The drivers that are renewed leave the same bytes in memory as MongoDB's for C, 
 So does a producer of librdkafka's whose setting only a shared library names.
 
 **Test.** `TestSenderIDOfAnUnknownClientDiffersInEachClone` is the expected failure.
+
+**Closed by replicas and the contract.** A replica has its own id. Under `clone:` a warm-up that asks a broker for one is refused unless `warmup_hosts` lists that broker. Beyond that, the client is made in the `after_clone` hook. The expected failure became a row of the tests in [the table](clone-contract-generators.md).

@@ -1,4 +1,4 @@
-# J939: some harmless clients of Kafka and NATS are refused (open)
+# J939: some harmless clients of Kafka and NATS are refused (closed)
 
 **Showed.** A tester's Go server only consumed with franz-go, and was refused as `kafka-producer`. It also used html/template, which makes the linker keep every exported method.
 
@@ -9,3 +9,5 @@ A second tester's servers were refused though they never await a reply from NATS
 A status page had an inbox's subject only as data. Nothing was built for that: a client's other traces can be overwritten, and a missed one passes on another buyer's reply.
 
 **Tests.** `TestGoProgramThatOnlyConsumesIsNotRefused` and `TestSubjectOfAnInboxInMereDataIsNotRefused` are the expected failures.
+
+**Closed by replicas and the contract.** Replicas are not examined. Under `clone:` these servers are still refused, in words that name the library, and the line for `shared_generators` lifts that. The expected failure became a row of the tests in [the table](clone-contract-generators.md).

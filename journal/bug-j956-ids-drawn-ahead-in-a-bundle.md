@@ -1,4 +1,4 @@
-# J956: clones repeat what an unknown or bundled library drew ahead (open)
+# J956: clones repeat what an unknown or bundled library drew ahead (closed)
 
 **Showed.** It is what the fixes of [J933](bug-j933-nats-reply-to-another-buyer.md) and [J955](bug-j955-uuid-v1-and-others-repeat.md) leave. The author of that work found it.
 
@@ -9,3 +9,5 @@ An inbox of NATS other than the client's own is an id from start-up, as in [J70]
 It is not looked for in a server that also loads a client for Node.js which is renewed. With NestJS, uid is renewed only at a clone's first connection, so a timer can take the parent's stock before then.
 
 **Test.** `TestFractionsThatABundleDrewAheadDifferInEachClone` is the expected failure.
+
+**Closed by replicas and the contract.** A replica draws its own. Under `clone:` the ids that a bundle drew ahead still repeat unless the `after_clone` hook makes them anew, which the contract leaves to the author. The expected failure became a row of the tests in [the table](clone-contract-generators.md).

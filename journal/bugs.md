@@ -158,7 +158,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J61](bug-j61-caches-that-answer-while-they-reload.md): more caches that answer while they reload gave the deploy's data (open in part)
 - [J62](bug-j62-daily-job-on-a-ticker.md): a daily job on a ticker ran again in every life (open in part)
 - [J70](bug-j70-ids-from-start-up.md): clones share an id from start-up that only buyers' requests use (open)
-- [J71](bug-j71-generators-with-no-agent.md): generators with no agent repeat in clones (open)
+- [J71](bug-j71-generators-with-no-agent.md): generators with no agent repeat in clones (closed)
 - [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
 - [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
 - [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release
@@ -229,7 +229,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date was refused as a daily job (open in part)
 - [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price (open)
 - [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours (open)
-- [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (open)
+- [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (closed)
 - [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stayed behind a catalog that nobody could give it
 - [J430](bug-j430-transport-of-a-library.md): a library with a transport of its own could make no call
 - [J431](bug-j431-trial-that-never-rests.md): a trial that never came to rest passed every check of schedules
@@ -338,17 +338,17 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J954](bug-j954-frozen-node-behind-a-pooler.md): behind a pooler, a frozen node's transaction keeps its locks
 - [J931](bug-j931-shared-kafka-producer-id.md): clones shared a Kafka producer's id, and confirmed records were lost
 - [J932](bug-j932-shared-mongodb-session.md): clones shared a MongoDB session, and confirmed writes were lost
-- [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (open)
+- [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (closed)
 - [J936](bug-j936-edits-broke-old-libraries.md): the renewal of ids broke old uuid and hyperid, and refused NestJS
 - [J937](bug-j937-senders-that-passed-the-deploy.md): a compiled or a bundled sender passed the deploy, and confirmed writes were lost
 - [J938](bug-j938-rubys-objectid-repeats.md): clones of a Ruby server made the same ObjectIds
-- [J939](bug-j939-harmless-kafka-clients-are-refused.md): some harmless clients of Kafka and NATS are refused (open)
+- [J939](bug-j939-harmless-kafka-clients-are-refused.md): some harmless clients of Kafka and NATS are refused (closed)
 - [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance (open)
 - [J970](bug-j970-id-reused-for-other-nodes.md): `scale --id` reported an earlier request's result for other nodes
 - [J930](bug-j930-nanoid-6-repeats-ids.md): clones repeated the ids of nanoid 6
 - [J933](bug-j933-nats-reply-to-another-buyer.md): a clone passed on another buyer's reply from NATS
 - [J955](bug-j955-uuid-v1-and-others-repeat.md): clones repeated the ids of uuid's `v1`, hyperid, uid and hexoid
-- [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md): clones repeat what an unknown or bundled library drew ahead (open)
+- [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md): clones repeat what an unknown or bundled library drew ahead (closed)
 - [J971](bug-j971-catalog-too-large-to-read.md): deploys could make the catalog too large for any node to start
 - [J940](bug-j940-rot-in-one-voter-spreads.md): rot in one running voter's database was served, and spread to the others
 - [J950](bug-j950-snapshots-leave-etcd-no-room.md): replaced snapshots filled the voters' disks, and etcd could never start again

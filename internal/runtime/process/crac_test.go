@@ -34,7 +34,8 @@ public class Shop {
             (method.getName().equals("beforeCheckpoint") ? before : after).run();
             return null;
         }));
-        Class.forName(in + "Context").getMethod("register", resource).invoke(core.getMethod("getGlobalContext").invoke(null), kept.get(kept.size() - 1));
+        Object context = core.getMethod("getGlobalContext").invoke(null);
+        Class.forName(in + "Context").getMethod("register", resource).invoke(context, kept.get(kept.size() - 1));
     }
 
     static void serve() throws Exception {

@@ -59,6 +59,7 @@ func holders() map[string]holder {
   r.end(q.url === '/draw' ? id : '');
 }).listen(8080);`
 	const twister = "std::mt19937 live(std::random_device{}()), saved = live; auto drawn = live()"
+	ids := compiledHolder(twister, "saved.seed(std::random_device{}())", "std::to_string(saved())")
 	replay := compiledHolder(twister, "", `std::mt19937(saved)() == drawn ? "same" : "other"`)
 	replay.want = "same"
 	page := pythonHolder(`"_INBOX." + "a" * 22 + ".*"`, "len(state)")
@@ -74,7 +75,7 @@ func holders() map[string]holder {
 		"fractions that a bundle drew ahead": hooked(holder{file: "app.js", source: bundle, command: []string{"node", "app.js"}}),
 		"a state for rand_r": hooked(pythonHolder("ctypes.byref(ctypes.c_uint(time.time_ns() % (1 << 31)))",
 			"(libc.rand_r(state), libc.rand_r(state))")),
-		"a twister for ids":                hooked(compiledHolder(twister, "saved.seed(std::random_device{}())", "std::to_string(saved())")),
+		"a twister for ids":                hooked(ids),
 		"a twister for a replay":           replay,
 		"an unknown client's id":           hooked(pythonHolder("os.urandom(16)", "state.hex()")),
 		"an inbox's subject as mere data":  page,
@@ -130,7 +131,8 @@ func TestClonesThatFollowTheContractShareNoRandomState(t *testing.T) {
 		cases[name] = func(t *testing.T) {
 			fn, artifact := h.load(t)
 			if h.refusal != "" {
-				if _, _, err := warmWithWarnings(t, fn, artifact); !strings.Contains(fmt.Sprint(err), "shared_generators: ["+h.refusal+"]") {
+				_, _, err := warmWithWarnings(t, fn, artifact)
+				if !strings.Contains(fmt.Sprint(err), "shared_generators: ["+h.refusal+"]") {
 					t.Errorf("with nothing declared, the deploy ended with %v", err)
 				}
 				fn.SharedGenerators = []string{h.refusal}

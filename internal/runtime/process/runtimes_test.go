@@ -85,7 +85,8 @@ func TestNodeJSUnderItsPermissionModelStartsWithoutTheAgent(t *testing.T) {
 	testenv.Tool(t, "node")
 	const start = `flags=--experimental-permission; node $flags -v || flags=--permission
 node --allow-net -v && flags="$flags --allow-net"; exec node $flags --allow-fs-read=/app/* /app/app.js`
-	if _, err := deploySource(t, "app.js", plainNode, "", []string{"sh", "-c", start}); !strings.Contains(fmt.Sprint(err), "cannot renew Node.js") {
+	_, err := deploySource(t, "app.js", plainNode, "", []string{"sh", "-c", start})
+	if !strings.Contains(fmt.Sprint(err), "cannot renew Node.js") {
 		t.Errorf("got %v", err)
 	}
 }

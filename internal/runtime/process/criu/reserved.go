@@ -20,7 +20,8 @@ func (s *splitter) spareReservations(pid int) error {
 		return err
 	}
 	for _, area := range image.Entries[0].Message.(*mm.MmEntry).Vmas {
-		if area.GetFlags()&unix.MAP_PRIVATE != 0 && area.GetProt()&unix.PROT_WRITE == 0 && area.GetEnd()-area.GetStart() >= leastReservation {
+		uncounted := area.GetFlags()&unix.MAP_PRIVATE != 0 && area.GetProt()&unix.PROT_WRITE == 0
+		if uncounted && area.GetEnd()-area.GetStart() >= leastReservation {
 			area.Flags = new(area.GetFlags() | unix.MAP_NORESERVE)
 		}
 	}
