@@ -170,7 +170,7 @@ func (p *plannedFleet) send(node, client int, cost time.Duration) {
 
 // stream sends requests at random times, from so many clients, to the first few nodes.
 func (p *plannedFleet) stream(perSecond float64, lasts, cost time.Duration, clients, nodes int) {
-	random := rand.New(rand.NewPCG(uint64(cost), 1))
+	random := rand.New(rand.NewPCG(uint64(cost), uint64(time.Now().UnixNano())))
 	for end := time.Now().Add(lasts); time.Now().Before(end); {
 		p.send(random.IntN(nodes), 1000+random.IntN(clients), cost)
 		time.Sleep(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
