@@ -147,7 +147,11 @@ var visits = []visit{
 		audit := s.upstream.take("/audit", orders)
 		starts := tally(audit)["started"]
 		audit = slices.DeleteFunc(audit, func(line string) bool { return line == "started" })
-		return append(results, once(audit), starts == 1 || s.cluster != nil && starts == 2) // one for each deploy
+		wantStarts := starts == 1
+		if s.cluster != nil { // one for each deploy, or for each replica
+			wantStarts = starts == 2 || !s.fn.Cloned() && starts > 2
+		}
+		return append(results, once(audit), wantStarts)
 	}, strings.Repeat("map[200 confirmed:14] ", 4) + "70 once 70 once 70 once true"},
 	{"buffers that nothing flushes are lost by a stop", func(s *shop) []any { return []any{len(s.upstream.take("/kept", 0))} }, "0"},
 }
@@ -166,7 +170,7 @@ func once(lines []string) string {
 	return fmt.Sprint(len(lines), " once")
 }
 
-// order ends with a request that wears nothing out, so that a clone has work left.
+// order ends with a request that retires nothing, so that an instance has work left.
 func (s *shop) order(count *int) []string {
 	buy := func(buyer int) string { return s.get(fmt.Sprint("/order?buyer=", *count+buyer)) }
 	results := each(13, buy)
@@ -199,7 +203,15 @@ func (s *shop) drain() {
 }
 
 func TestFunctionDoesWhatTheServerDoes(t *testing.T) {
-	server, function := startServer(t), startFunction(t)
+	for name, cloned := range map[string]bool{"clones": true, "replicas": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			compare(t, startServer(t), startFunction(t, cloned))
+		})
+	}
+}
+
+func compare(t *testing.T, server, function *shop) {
 	for _, v := range visits {
 		t.Run(v.name, func(t *testing.T) {
 			describe := func(s *shop) string {
@@ -215,11 +227,11 @@ func TestFunctionDoesWhatTheServerDoes(t *testing.T) {
 			}
 		})
 	}
-	t.Run("rebirths", func(t *testing.T) {
-		lives := 0
-		function.lives.Range(func(any, any) bool { lives++; return true })
-		if t.Logf("the function had %d lives", lives); lives < 50 {
-			t.Error("too few requests met a new life")
+	t.Run("new instances", func(t *testing.T) {
+		count := 0
+		function.instances.Range(func(any, any) bool { count++; return true })
+		if t.Logf("the function had %d instances", count); count < 50 {
+			t.Error("too few requests met a new instance")
 		}
 	})
 }

@@ -53,8 +53,8 @@ type shop struct {
 	fn      manifest.Function
 	module  []byte
 
-	requests atomic.Int64
-	lives    sync.Map
+	requests  atomic.Int64
+	instances sync.Map
 }
 
 func must(t *testing.T, err error) {
@@ -93,14 +93,17 @@ func startServer(t *testing.T) *shop {
 	return s
 }
 
-func startFunction(t *testing.T) *shop {
+func startFunction(t *testing.T, cloned bool) *shop {
 	s := newShop(t)
 	var err error
 	s.fn, err = manifest.Load(source)
 	must(t, err)
 	s.fn.Env = map[string]string{"TZ": zone, "UPSTREAM": s.upstream.URL}
 	s.fn.AllowHosts = []string{s.upstream.Listener.Addr().String()}
-	s.fn.BackgroundHosts = s.fn.AllowHosts
+	s.fn.BackgroundHosts, s.fn.Clone.WarmupHosts = s.fn.AllowHosts, s.fn.AllowHosts
+	if !cloned {
+		s.fn.BackgroundHosts, s.fn.Clone = nil, manifest.Cloning{}
+	}
 	s.module, err = wasm.Build(t.Context(), source, s.fn)
 	must(t, err)
 	s.cluster = clustertest.Start(t, local.Config{Sites: []int{3}, Args: []string{"--drain-delay=0s"}})
@@ -121,15 +124,15 @@ func startFunction(t *testing.T) *shop {
 var client = &http.Client{Transport: &http.Transport{DisableCompression: true, DisableKeepAlives: true}}
 
 // send describes a response. One that does not arrive whole is "broken", and so is
-// the 502 that a function gives in its place. Every third request wears a
-// clone out.
+// the 502 that a function gives in its place. Every third request has its
+// instance replaced.
 func (s *shop) send(ctx context.Context, method, uri, body string, header ...string) string {
 	request, _ := http.NewRequestWithContext(ctx, method, s.url+uri, strings.NewReader(body))
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Add(header[i], header[i+1])
 	}
 	if s.requests.Add(1)%3 == 0 {
-		request.Header.Set("Wear", "1")
+		request.Header.Set("Retire", "1")
 	}
 	response, err := client.Do(request)
 	if err != nil {
@@ -140,7 +143,7 @@ func (s *shop) send(ctx context.Context, method, uri, body string, header ...str
 	if err != nil || response.StatusCode == http.StatusBadGateway {
 		return "broken"
 	}
-	s.lives.Store(response.Header.Get("Life"), true)
+	s.instances.Store(response.Header.Get("Instance"), true)
 	text := fmt.Sprint(response.StatusCode)
 	for _, name := range []string{"Shop", "Content-Range", "Content-Encoding", "Content-Type"} {
 		if value := response.Header.Get(name); value != "" && value != "text/plain; charset=utf-8" {

@@ -4,52 +4,48 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
+	"sync/atomic"
 	"testing"
 
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/clustertest"
 )
 
-// cronDeploys returns a function that deploys the program with cron libraries, and returns its refusal, if any.
-func cronDeploys(t *testing.T) func(library, reload, job string) (refusal string) {
-	sh := newShell(t)
-	sh.up(1, 2)
-	prices := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, 100) }))
-	t.Cleanup(prices.Close)
-	settings := fmt.Sprintf("name: cron\nclone: true\nmodule: module.wasm\ngrace: 1s\nallow_hosts: [%q]\nbackground_hosts: [%[1]q]\n", prices.Listener.Addr())
-	folder := sh.function(settings, withLibraries(t, "cron"))
-	return func(library, reload, job string) (refusal string) {
-		said, err := sh.command("deploy", folder, "--wait", "0", "--env", "URL="+prices.URL, "--env", "LIBRARY="+library, "--env", "RELOAD="+reload, "--env", "JOB="+job).CombinedOutput()
-		if err == nil {
-			return ""
-		}
-		mustContain(t, string(said), "repeating_jobs")
-		return string(said)
-	}
-}
-
-func TestCronLibraryIsRefusedOnlyForAJobThatIsNotFrequent(t *testing.T) {
+func TestCronLibraryReloadsInReplicasAndClones(t *testing.T) {
 	t.Parallel()
-	deploy := cronDeploys(t)
-	const byTheTime = "runs jobs by the time of day"
-	for _, c := range []struct{ library, reload, job, says string }{
-		{"robfig", "@every 2s", "", ""},
-		{"robfig", "*/5 * * * *", "report", ""},
-		{"robfig", "@every 2s", "0 10 * * *", byTheTime},
-		{"robfig", "@every 2s", "* * * * 6", byTheTime},
-		{"robfig", "@every 2s", "@every 24h", byTheTime},
-		{"robfig", "@every 2s", "on a new day", "when the date"},
-		{"gocron", "@every 1h", "", ""},
-		{"gocron", "@every 1h", "0 10 * * *", byTheTime},
-	} {
-		if refusal := deploy(c.library, c.reload, c.job); !strings.Contains(refusal, c.says) || c.says == "" && refusal != "" {
-			t.Errorf("%+v: the refusal is %q", c, refusal)
+	sh := newShell(t)
+	up, _ := sh.up(1, 2)
+	var price, calls atomic.Int32
+	prices := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		calls.Add(1)
+		fmt.Fprint(w, price.Load())
+	}))
+	t.Cleanup(prices.Close)
+	module, host := withLibraries(t, "cron"), prices.Listener.Addr()
+	replicas := fmt.Sprintf("module: module.wasm\ngrace: 1s\nallow_hosts: [%q]\n", host)
+	clones := replicas + fmt.Sprintf("background_hosts: [%q]\nclone: {warmup_hosts: [%[1]q], max_age: 1h}\n", host)
+	deploy := func(name, settings, library, reload string) (url string) {
+		sh.run("deploy", sh.function("name: "+name+"\n"+settings, module),
+			"--env", "URL="+prices.URL, "--env", "LIBRARY="+library, "--env", "RELOAD="+reload, "--env", "JOB=0 10 * * *")
+		return up.Gateways[0] + "/function/" + name
+	}
+
+	// A slow reload does not run before its time, so the host hears only of starts.
+	url := deploy("slow", clones, "robfig", "@every 6h")
+	if _, body := clustertest.Get(t, url); string(body) != "0" || calls.Load() != 1 {
+		t.Errorf("the price is %q, after %d calls", body, calls.Load())
+	}
+	for kind, settings := range map[string]string{"replicas": replicas, "clones": clones} {
+		for _, library := range []string{"robfig", "gocron"} {
+			url := deploy(library+"-"+kind, settings, library, "@every 2s")
+			want := fmt.Sprint(price.Add(1))
+			clustertest.Eventually(t, func() error {
+				if _, body := clustertest.Get(t, url); string(body) != want {
+					return fmt.Errorf("%s as %s: the price is %q, want %s", library, kind, body, want)
+				}
+				return nil
+			})
 		}
 	}
-	t.Run("reload with a longer period", func(t *testing.T) {
-		bug := testenv.KnownBug(t, "J601")
-		if refusal := deploy("robfig", "@every 6h", ""); refusal != "" {
-			bug.Errorf("%s", refusal)
-		}
-	})
+	sh.fails("background_hosts", "deploy", sh.function("name: undeclared\nclone: true\n"+replicas, module),
+		"--env", "URL="+prices.URL, "--env", "RELOAD=@every 6h")
 }

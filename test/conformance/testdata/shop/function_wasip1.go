@@ -5,7 +5,10 @@ import (
 	"github.com/forktree/forktree/sdk/postgres"
 )
 
-var life = sdk.Identity
+var instance = sdk.Identity
+
+//go:wasmimport forktree retire
+func retire()
 
 func init() {
 	sdk.Handle(newShop(postgres.Open("orders")))

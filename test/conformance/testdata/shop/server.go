@@ -15,7 +15,9 @@ import (
 	_ "github.com/jackc/pgx/v5/stdlib"
 )
 
-func life() string { return "server" }
+func instance() string { return "server" }
+
+func retire() {}
 
 // main serves on descriptor 3. On SIGTERM it sends what it has buffered.
 func main() {

@@ -26,9 +26,10 @@ func newShop(database *sql.DB) http.Handler {
 	startKeeping()
 	mux.HandleFunc("/{$}", func(http.ResponseWriter, *http.Request) {})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Life", life())
-		if r.Header.Get("Wear") != "" {
+		w.Header().Set("Instance", instance())
+		if r.Header.Get("Retire") != "" {
 			garbage = bytes.Repeat([]byte{1}, 24<<20)
+			retire()
 		}
 		mux.ServeHTTP(w, r)
 	})

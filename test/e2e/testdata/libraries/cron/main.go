@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"github.com/go-co-op/gocron/v2"
 	"github.com/robfig/cron/v3"
@@ -17,7 +16,6 @@ import (
 var (
 	price atomic.Value
 	open  atomic.Bool
-	day   = time.Now().Day()
 )
 
 func reload() {
@@ -41,18 +39,7 @@ func init() {
 		schedule = onGocron()
 	}
 	schedule(os.Getenv("RELOAD"), reload)
-	switch job := os.Getenv("JOB"); job {
-	case "":
-	case "report":
-		schedule("@every 1m", func() { http.Post(os.Getenv("URL")+"/report", "", nil) })
-	case "on a new day":
-		schedule("@every 1m", func() {
-			if today := time.Now().Day(); today != day {
-				day = today
-				http.Post(os.Getenv("URL")+"/settle", "", nil)
-			}
-		})
-	default:
+	if job := os.Getenv("JOB"); job != "" {
 		schedule(job, func() { open.Store(true) })
 	}
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(price.Load().([]byte)) }))
