@@ -91,7 +91,8 @@ func finish(graceMillis, isLast uint32) {
 	if isLast == 0 {
 		return
 	}
-	if logPendingTimers(); !finished {
+	logPendingTimers()
+	if !finished {
 		host.Respond([]byte(describeWork()))
 	}
 }
@@ -142,7 +143,8 @@ func refresh(size uint32) {
 	releaseOthers := holdTimers(anyTimer)
 	goruntime.Unpin()
 	var err error
-	if run(func() { err = runRefreshHooks(input) }); err != nil {
+	run(func() { err = runRefreshHooks(input) })
+	if err != nil {
 		host.Respond([]byte(cmp.Or(err.Error(), "it failed")))
 		return
 	}

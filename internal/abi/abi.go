@@ -22,13 +22,6 @@ const ClientAddrHeader = "Forktree-Client-Addr"
 // UncompressedHeader is on the answer to an outbound call if the node has decompressed it.
 const UncompressedHeader = "Forktree-Uncompressed"
 
-// IsFailure reports whether a status says nothing of what was asked for, so that the
-// same call may succeed later.
-func IsFailure(status int) bool {
-	return status >= 500 || status == http.StatusUnauthorized || status == http.StatusForbidden ||
-		status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
-}
-
 // EventStream is the media type of server-sent events. Such an answer need never end,
 // so a runtime passes on only its header, and the gateway makes an error of it.
 const EventStream = "text/event-stream"

@@ -33,7 +33,11 @@ func (sh *shell) curious(settings string) string {
 	m := &curiousModule
 	m.Do(func() { m.bytes, m.err = wasm.Build(sh.t.Context(), "testdata/curious", manifest.New("curious")) })
 	must(sh.t, m.err)
-	return sh.function("name: curious\nclone: true\nmodule: module.wasm\ndeadline: 5s\n"+settings, m.bytes)
+	clone := "clone: true\n"
+	if strings.Contains(settings, "databases: [db]") {
+		clone = "clone: {warmup_hosts: [db], max_age: never}\n"
+	}
+	return sh.function(clone+"name: curious\nmodule: module.wasm\ndeadline: 5s\n"+settings, m.bytes)
 }
 
 // askCurious returns the status and the body, and asks again only after a 429.

@@ -82,9 +82,9 @@ func testCurl(t *testing.T, gateways []string, snapshot string) {
 }
 
 func testBadInput(sh *shell, snapshot string) {
-	const good = "name: checkout\nmodule: module.wasm\n"
-	sh.fails("forktree.yaml:3", "deploy", sh.function(good+"quota: many\n", nil))
-	sh.fails("forktree.yaml:3", "deploy", sh.function(good+"qouta: 3\n", nil))
+	const good = "name: checkout\nclone: true\nmodule: module.wasm\n"
+	sh.fails("forktree.yaml:4", "deploy", sh.function(good+"quota: many\n", nil))
+	sh.fails("forktree.yaml:4", "deploy", sh.function(good+"qouta: 3\n", nil))
 	sh.fails("WebAssembly", "deploy", sh.function(good, []byte("#!/bin/sh\n")))
 	sh.fails("export", "deploy", sh.function(good, []byte("\x00asm\x01\x00\x00\x00")))
 	sh.fails("HEAP_MB", "deploy", sh.smallCheckout("checkout", 4), "--env", "HEAP_MB=lots")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -31,7 +32,7 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 	const settings = plain + libraries + "\n"
 	folder := sh.function(settings, module)
 
-	for _, generator := range []string{"xid", "ulid", "pooled uuid", "constant seed"} {
+	for _, generator := range []string{"xid", "ulid", "pooled uuid"} {
 		_, said := sh.exits(1, "deploy", folder, "--env", "ID="+generator)
 		mustContain(t, said, `the field "order_id" of the answer`, "crypto/rand", "repeating_ids: [order_id]", "GET /")
 	}
@@ -43,7 +44,7 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 		mustContain(t, strings.Join(published.Warnings, "\n"), "os.Hostname") // xid reads it as it starts
 		return published.Warnings[1:]
 	}
-	for _, generator := range []string{"uuid", "uuid v7", "secure ulid", "crypto/rand", "math/rand", "own source"} {
+	for _, generator := range []string{"uuid", "uuid v7", "secure ulid", "crypto/rand", "math/rand", "own source", "constant seed"} {
 		if warnings := deploy(folder, generator); len(warnings) > 0 {
 			t.Errorf("%s: %q", generator, warnings)
 		}
@@ -58,7 +59,11 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 		sh.setSecret("db", startDatabase(t, nil).address)
 		payments := httptest.NewServer(http.NotFoundHandler())
 		defer payments.Close()
-		folder := sh.function(settings+"databases: [db]\nallow_hosts: ['"+payments.Listener.Addr().String()+"']\n", module)
+		host := payments.Listener.Addr().String()
+		undeclared := settings + fmt.Sprintf("databases: [db]\nallow_hosts: [%q]\n", host)
+		_, said := sh.exits(1, "deploy", sh.function(undeclared, module), "--env", "ID=pooled uuid", "--env", "STORE=1")
+		mustContain(t, said, "warmup_hosts: [db]", "repeating_ids: [db]") // in one refusal
+		folder := sh.function(strings.Replace(undeclared, "clone: true", fmt.Sprintf("clone: {warmup_hosts: [db, %q], max_age: 1h}", host), 1), module)
 		for env, field := range map[string]string{"STORE=1": "db", "PAY=" + payments.URL: "reference"} {
 			sh.fails("repeating_ids: ["+field+"]", "deploy", folder, "--env", "ID=pooled uuid", "--env", env)
 			sh.run("deploy", folder, "--env", "ID=uuid", "--env", env, "--wait", "0")

@@ -128,6 +128,7 @@ func (sh *shell) smallCheckout(name string, quota int) string {
 	_, module := wasmtest.Checkout(sh.t, 8)
 	return sh.function(fmt.Sprintf(`
 name: %s
+clone: true
 module: module.wasm
 quota: %d
 deadline: 5s

@@ -21,8 +21,8 @@ func TestOneRequestCannotPassTheNodesMemoryLimit(t *testing.T) {
 		path string
 		want int
 	}{
-		{"/garbage?kb=150000", http.StatusOK}, // far past its budget, but the node has room
-		{"/garbage?kb=1900000", http.StatusBadGateway},
+		{"/report?kb=150000", http.StatusOK}, // far past its budget, but the node has room
+		{"/hoard?kb=1500000", http.StatusBadGateway},
 		{"/", http.StatusOK},
 	} {
 		if response, body := clustertest.Get(t, up.Gateways[0]+"/function/greedy"+c.path); response.StatusCode != c.want {

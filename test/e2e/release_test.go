@@ -169,7 +169,7 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 	up, cluster := sh.up(2, 2)
 	_, module := wasmtest.Checkout(t, 8)
 	sh.run("deploy", sh.function(fmt.Sprintf(
-		"{name: shop, module: module.wasm, quota: 16, deadline: 5s, env: {HEAP_MB: %d, LOOKUPS: 1}}", *refreshHeapMB), module))
+		"{name: shop, clone: true, module: module.wasm, quota: 16, deadline: 5s, env: {HEAP_MB: %d, LOOKUPS: 1}}", *refreshHeapMB), module))
 	sh.run("scale", "shop", "4", "--nodes", "s0-n0,s0-n1,s1-n0,s1-n1")
 	price := func(offer int) int {
 		var o struct {

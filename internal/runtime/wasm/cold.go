@@ -145,7 +145,7 @@ func readModuleOf(ctx context.Context, img *image.Image) (state wire.State, modu
 		return state, nil, err
 	}
 	if state.Cold.ModuleBytes <= 0 {
-		return state, nil, errors.New("the snapshot holds no module, since a refresh or an earlier release made it; deploy the function again")
+		return state, nil, errors.New("the snapshot holds no module, as a refresh or an earlier release made it; deploy the function again")
 	}
 	select {
 	case <-img.Whole():

@@ -72,7 +72,8 @@ func TestEveryDeployedSnapshotGivesReplicasAndItsModule(t *testing.T) {
 		if s.image.ID() == deployed(t, fn, module, 0).image.ID() {
 			t.Error("two deploys gave the same snapshot")
 		}
-		if fit := <-r.Fit(s.image.Manifest()); fit.Err != nil || fit.ColdOnly == fn.Cloned() || fit.Replica.Time <= 0 || fit.Replica.Bytes <= 0 {
+		fit := <-r.Fit(s.image.Manifest())
+		if fit.Err != nil || fit.ColdOnly == fn.Cloned() || fit.Replica.Time <= 0 || fit.Replica.Bytes <= 0 {
 			t.Errorf("its fit is %+v", fit)
 		}
 		if artifact, err := r.Artifact(t.Context(), s.image); err != nil || !bytes.Equal(artifact, module) {
@@ -128,12 +129,12 @@ func TestProgramThatNeverRestsRunsAsReplicas(t *testing.T) {
 
 func TestReplicaThatCannotStartFailsItsDeploy(t *testing.T) {
 	for says, spoil := range map[string]func(*manifest.Function){
-		`after printing "panic: on purpose"`: func(fn *manifest.Function) { fn.Env["START"] = "panic" },
-		"on purpose":                         func(fn *manifest.Function) { fn.Env["START"] = "bad-clone" },
-		"raise memory_limit_mb":              func(fn *manifest.Function) { fn.Env["START"] = "hog" },
-		"raise warmup_timeout":               func(fn *manifest.Function) { fn.Env["START"], fn.WarmupTimeout = "spin", 300*time.Millisecond },
-		"status 502":                         func(fn *manifest.Function) { fn.Sample.Path = "/fetch?url=http://127.0.0.1:1/" },
-		"raise the manifest's deadline":      func(fn *manifest.Function) { fn.Sample.Path, fn.Deadline = "/sleep?ms=50", 10*time.Millisecond },
+		`"panic: on purpose"`:   func(fn *manifest.Function) { fn.Env["START"] = "panic" },
+		"on purpose":            func(fn *manifest.Function) { fn.Env["START"] = "bad-clone" },
+		"raise memory_limit_mb": func(fn *manifest.Function) { fn.Env["START"] = "hog" },
+		"raise warmup_timeout":  func(fn *manifest.Function) { fn.Env["START"], fn.WarmupTimeout = "spin", 300*time.Millisecond },
+		"status 502":            func(fn *manifest.Function) { fn.Sample.Path = "/fetch?url=http://127.0.0.1:1/" },
+		"deadline above":        func(fn *manifest.Function) { fn.Sample.Path, fn.Deadline = "/sleep?ms=50", 10*time.Millisecond },
 	} {
 		fn, module := wasmtest.Unruly(t)
 		asReplicas(&fn)

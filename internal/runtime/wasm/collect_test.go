@@ -45,7 +45,8 @@ func TestAllThatRequestsKeepOutlastsTheGarbage(t *testing.T) {
 		}
 		sellAmidGarbage(t, clone, "/basket", 60)
 		get(t, clone, "/paced-garbage?kb=200000")
-		if get(t, clone, "/garbage?kb=100000"); get(t, clone, "/in-basket") != fmt.Sprint(60*round) {
+		get(t, clone, "/garbage?kb=100000")
+		if get(t, clone, "/in-basket") != fmt.Sprint(60*round) {
 			t.Error("buyers are no longer waiting to be sent")
 		}
 	}
@@ -66,7 +67,8 @@ func TestBufferOutlastsGarbageOfTwoBudgetsAtOnce(t *testing.T) {
 	clone := unruly(t).clone(t)
 	get(t, clone, "/basket?buyer=ann")
 	for range 3 {
-		if get(t, clone, "/report?kb=100000"); get(t, clone, "/in-basket") != "1" {
+		get(t, clone, "/report?kb=100000")
+		if get(t, clone, "/in-basket") != "1" {
 			t.Fatal("the buyer is no longer waiting to be sent")
 		}
 		eventually(t, "it has given the memory back", func() bool { return privateMB(t, clone.PID()) < 60 || raceDetector })
@@ -108,7 +110,8 @@ func TestTimeOutInAnInstanceThatIsSlowToCollectCutsNoWorkOff(t *testing.T) {
 	if _, err := wasmtest.Get(clone, "/sleep?ms=12000"); !errors.Is(err, runtime.ErrTimeout) {
 		t.Fatalf("a slow request gave %v", err)
 	}
-	if awaitGone(t, clone); !slices.Contains(u.take(), "/receipt") {
+	awaitGone(t, clone)
+	if !slices.Contains(u.take(), "/receipt") {
 		t.Errorf("no receipt was sent, and %q was cut off", clone.CutOff())
 	}
 }

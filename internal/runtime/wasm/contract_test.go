@@ -37,7 +37,7 @@ func (v visit) pay(t *testing.T, u *upstream, instance runtime.Instance) string 
 	return strings.Join(strings.Fields(fmt.Sprintln(outcome, strings.Join(buyersIn(calls), ","), cutOff)), " ")
 }
 
-const anyOther = "any other"
+const anyOther, bothKeys = "any other", "warmup_hosts background_hosts"
 
 // The deploy was a day ago. Since then the price has gone from 100 to 200, and a job has become due.
 // journal/clone-contract-go.md has this table in words.
@@ -57,10 +57,10 @@ var contract = []struct {
 	{"J61", "cache of a token", ask("/quote?reload=1"), "200", "100", "warmup_hosts"},
 	{"J61", "cache beside a token", ask("/quote?reload=1"), "200", "100", "warmup_hosts"},
 	{"J350", "cache", ask("/quote?reload=1"), "200", "100", "warmup_hosts"},
-	{"J62", "job after a search", ask().counting("/job"), "0 x /job", "1 x /job", "warmup_hosts background_hosts"},
-	{"J62", "job that tries again beside other work", ask("/order").counting("/job"), "1 x /job", "2 x /job", "warmup_hosts background_hosts"},
-	{"J660", "job that exits on an error", ask().counting("/job"), "0 x /job", "1 x /job", "warmup_hosts background_hosts"},
-	{"J710", "reload that reports before it stores", ask("/poster"), "200", "", "warmup_hosts background_hosts"},
+	{"J62", "job after a search", ask().counting("/job"), "0 x /job", "1 x /job", bothKeys},
+	{"J62", "job that tries again beside other work", ask("/order").counting("/job"), "1 x /job", "2 x /job", bothKeys},
+	{"J660", "job that exits on an error", ask().counting("/job"), "0 x /job", "1 x /job", bothKeys},
+	{"J710", "reload that reports before it stores", ask("/poster"), "200", "", bothKeys},
 	{"J112", "large seed after a registration", ask("/seat"), firstSeat, anyOther, "warmup_hosts"},
 	{"J381", "basket after a tick", ask("/basket?buyer=ann").counting("buyers"), "0 x buyers", "", ""},
 	{"J191", "sleep for the seconds that a host gave", ask().counting("/open"), "0 x /open", "", "background_hosts"},

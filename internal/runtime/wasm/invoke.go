@@ -97,7 +97,8 @@ func (in *instance) conclude(dst, response []byte, err error) ([]byte, error) {
 		in.kill(errImageLost)
 		response, err = nil, fmt.Errorf("%w: %w", runtime.ErrCrashed, errImageLost)
 	}
-	if dst = append(dst, response...); err == nil && len(response) == 0 {
+	dst = append(dst, response...)
+	if err == nil && len(response) == 0 {
 		err = fmt.Errorf("%w; `forktree logs` says why", runtime.ErrBadResponse)
 	}
 	in.recovering.Store(nil)

@@ -53,7 +53,8 @@ func (w *witness) uri(path string) string { return "/fetch?url=" + w.URL + path 
 func (w *witness) saw(path string) bool { _, ok := w.calls.Load(path); return ok }
 
 func inLine(clone runtime.Instance, uri string, body []byte, patience time.Duration) (string, error) {
-	answer, _, err := clone.(runtime.Pipeliner).InvokePipelined(context.Background(), nil, abi.AppendRequest(nil, "POST", uri, "test", nil, body), patience)
+	request := abi.AppendRequest(nil, "POST", uri, "test", nil, body)
+	answer, _, err := clone.(runtime.Pipeliner).InvokePipelined(context.Background(), nil, request, patience)
 	if err != nil {
 		return "", err
 	}

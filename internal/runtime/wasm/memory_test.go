@@ -43,7 +43,8 @@ func TestInstanceGrowsByAskingItsNodeAndEndsInGoodOrderNearItsLimit(t *testing.T
 		if granted.Load() > fn.MemoryLimitBytes {
 			t.Errorf("it asked for %d MB", granted.Load()>>20)
 		}
-		if stop(t, instance); !slices.Equal(u.takeBuyers(), want) {
+		stop(t, instance)
+		if !slices.Equal(u.takeBuyers(), want) {
 			t.Error("its buffer was not flushed")
 		}
 		eventually(t, "it is logged", log.has("nearly at memory_limit_mb"))
@@ -101,7 +102,8 @@ func TestLegacyGuestIsReplacedAfterFourBudgets(t *testing.T) {
 	for range 40 {
 		get(t, clone, "/")
 	}
-	if time.Sleep(50 * time.Millisecond); poll.Closed(clone.Retiring()) {
+	time.Sleep(50 * time.Millisecond)
+	if poll.Closed(clone.Retiring()) {
 		t.Error("it asked to be replaced too soon")
 	}
 	get(t, clone, "/")

@@ -25,7 +25,8 @@ func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
 	clone := s.clone(t)
 	get(t, clone, "/basket?buyer=ann")
 	for _, uri := range []string{"/sleep?ms=3000&say=late", "/hang-up", "/compute?ms=3600000"} { // the last two end with their contexts
-		if timeOut(t, clone, uri); get(t, clone, "/in-basket") != "1" {
+		timeOut(t, clone, uri)
+		if get(t, clone, "/in-basket") != "1" {
 			t.Fatalf("after %s the buyer is no longer waiting to be sent", uri)
 		}
 		if got := get(t, clone, "/cancelled"); got != "<nil>" {
@@ -68,7 +69,8 @@ func TestBufferIsFlushedAfterARequestThatNeverReturns(t *testing.T) {
 	clone := s.clone(t)
 	want := placeOrders(t, clone, 3)
 	timeOut(t, clone, "/sleep?ms=3600000")
-	if awaitGone(t, clone); !slices.Equal(u.takeBuyers(), want) {
+	awaitGone(t, clone)
+	if !slices.Equal(u.takeBuyers(), want) {
 		t.Error("the upstream did not hear of every buyer")
 	}
 }

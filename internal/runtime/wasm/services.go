@@ -44,8 +44,10 @@ func (a *access) checkNothingIsHeld() error {
 		return nil
 	}
 	if what, database := a.database.Held(); what != "" {
-		return fmt.Errorf("at the snapshot the function still has %s in the database %s. Every clone would believe that it has it too, and none would. "+
-			"Release each lock, and end each Tx, Rows and Conn, before start-up is over. Take a lock for each round of work, as with pg_try_advisory_xact_lock in a transaction", what, database)
+		return fmt.Errorf("at the snapshot the function still has %s in the database %s. "+
+			"Every clone would believe that it has it too, and none would. "+
+			"Release each lock, and end each Tx, Rows and Conn, before start-up is over. "+
+			"Take a lock for each round of work, as with pg_try_advisory_xact_lock in a transaction", what, database)
 	}
 	return nil
 }

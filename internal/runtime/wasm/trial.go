@@ -19,16 +19,17 @@ import (
 )
 
 // examine returns the capture's contents if it and its trial clones pass, or else one refusal that adds to found.
-// No clone's calls are let through until nothing speaks against them.
+// Once there is a reason to refuse, clones that call with no request open reach nobody: their snapshot may hold a job.
 func (w *warmup) examine(found error) (snapshot.Contents, error) {
 	w.progress(preflight.Step(w.fn))
 	refusal := preflight.Join(found, w.checkWarmupHosts(), preflight.CheckBackground(w.ctx, w.fn, w.watchTimers, w.warn))
-	isolated := refusal != nil
+	isolated := refusal != nil && w.callsUnasked.Load()
 	err := preflight.CheckSamples(w.ctx, w.fn, w.trialStarter(isolated), w.warn)
 	_, isFinding := err.(preflight.Finding)
 	switch {
 	case isolated && !isFinding:
 		err = nil // a clone may fail only because its calls do
+	case refusal != nil:
 	case err == nil || errors.Is(err, preflight.ErrNeverReady): // this clone's error can quote the answer
 		err = cmp.Or(w.inNewProcess(w.nextTrial(), w.findHotMemory), err)
 	}
@@ -110,6 +111,11 @@ func (w *warmup) trialStarter(isolated bool) preflight.Starter {
 // watchTimers is the preflight.Starter of a clone whose timers are made due. It may die of a call that is held
 // back, and is returned all the same. If its hook does, that must not hide the timers' calls, so another goes without.
 func (w *warmup) watchTimers(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
+	observe := trial.Observe
+	trial.Observe = func(call preflight.Call) {
+		w.callsUnasked.Store(true)
+		observe(call)
+	}
 	for birth := (wire.Birth{}); ; birth.NoHook = true {
 		in, err := w.newTrial(trial, true)
 		if err != nil {

@@ -34,6 +34,7 @@ type warmup struct {
 	state        wire.State
 	hot          []int64
 	stray        strayCalls
+	callsUnasked atomic.Bool  // a trial clone has called with no request open
 	trials       atomic.Int32 // instances started so far
 }
 

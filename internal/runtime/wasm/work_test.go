@@ -240,17 +240,19 @@ func TestWhatAProgramWouldNotNoticeIsLogged(t *testing.T) {
 		}
 		get(t, clone, uri)
 		stop(t, clone)
-		if r.Close(); !strings.Contains(log.String(), says) {
+		r.Close()
+		if !strings.Contains(log.String(), says) {
 			t.Errorf("%s: the log is %q", uri, &log)
 		}
 	}
 }
 
 func TestCloneDoesNotStartUnlessItsHookPassesAndItComesToRest(t *testing.T) {
-	for kind, says := range map[string]string{"ticker": "had not come to rest after 5s: it still has 1 x open call", "hook that exits": "exited"} {
+	for kind, says := range map[string]string{"ticker": "to rest after 5s: it still has 1 x open call", "hook that exits": "exited"} {
 		u := newUpstream(t)
 		s := u.aged(t, kind, time.Minute)
-		if u.status.Store(-1); kind == "hook that exits" {
+		u.status.Store(-1)
+		if kind == "hook that exits" {
 			u.Close()
 		}
 		if _, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); !strings.Contains(fmt.Sprint(err), says) {
@@ -318,7 +320,8 @@ func TestBuffersAreFlushedBesideWhatIsStuck(t *testing.T) {
 		clone := s.clone(t)
 		get(t, clone, "/after?ms=0&url="+u.URL+"/poll")
 		want := placeOrders(t, clone, 3)
-		if stop(t, clone); !slices.Equal(u.takeBuyers(), want) {
+		stop(t, clone)
+		if !slices.Equal(u.takeBuyers(), want) {
 			t.Errorf("%s: the upstream did not hear of every buyer", kind)
 		}
 	}
@@ -397,7 +400,8 @@ func TestHostNameThatIsReadBeforeTheSnapshotIsWarnedOf(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if warm.Close(); strings.Contains(steps, "os.Hostname") != want {
+		warm.Close()
+		if strings.Contains(steps, "os.Hostname") != want {
 			t.Errorf("%q: the steps were\n%s", kind, steps)
 		}
 	}
@@ -409,7 +413,8 @@ func TestWorkThatTheSampleLeftIsNotInTheSnapshot(t *testing.T) {
 	fn.Sample.Path, fn.BackgroundHosts = "/after?ms=300&url="+u.URL, nil
 	s := newSubject(t, fn, module)
 	u.take()
-	if stop(t, s.clone(t)); len(u.take()) > 0 {
+	stop(t, s.clone(t))
+	if len(u.take()) > 0 {
 		t.Error("a clone did the sample's work again")
 	}
 }
@@ -423,7 +428,8 @@ func TestBackgroundCallsMustBeListed(t *testing.T) {
 		t.Errorf("the trial's calls were not held back: %q", calls)
 	}
 	fn.Env["BACKGROUND"] = "init" // the snapshot's own calls are made once
-	if newSubject(t, fn, module); len(u.take()) != 1 {
+	newSubject(t, fn, module)
+	if len(u.take()) != 1 {
 		t.Error("an init function's call was not made once")
 	}
 }
@@ -445,11 +451,15 @@ func TestWarmUpMayCallOnlyWarmupHosts(t *testing.T) {
 		fn, module := u.function(t, kind)
 		fn.Clone.WarmupHosts, fn.Sample.Path = nil, sample
 		wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("warmup_hosts: [%q]", fn.AllowHosts[0]))
-		if calls := u.take(); len(calls) != 1 {
-			t.Errorf("%q: beside the warm-up's call, a trial clone's got through: %q", kind, calls)
-		}
 	}
-	fn, module := u.function(t, "init") // a call that fails in a replica too brings nothing in
+	u.take()
+	fn, module := u.function(t, "job from start-up")
+	fn.Clone.WarmupHosts = nil
+	wantWarmError(t, t.Context(), fn, module, "warmup_hosts")
+	if !slices.Equal(u.take(), []string{"/claim"}) {
+		t.Error("a trial clone did the job that its parent had taken")
+	}
+	fn, module = u.function(t, "init") // a call that fails in a replica too brings nothing in
 	fn.Clone.WarmupHosts, fn.AllowHosts, fn.BackgroundHosts = nil, nil, nil
 	newSubject(t, fn, module)
 }

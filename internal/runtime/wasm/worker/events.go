@@ -86,7 +86,8 @@ func (w *worker) nextEvent(until time.Duration) (hostcall.EventKind, wire.CallID
 	}
 	first := w.replies[0]
 	w.input, w.replies = first.bytes, w.replies[1:]
-	if w.openCalls--; first.failed {
+	w.openCalls--
+	if first.failed {
 		return hostcall.EventFailure, first.call, nil
 	}
 	return hostcall.EventAnswer, first.call, nil

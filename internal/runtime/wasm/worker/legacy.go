@@ -24,7 +24,8 @@ func (w *worker) legacyFullSize(size int64) int64 {
 
 // prepareLegacy comes before a clone's hook, and does nothing to any other guest.
 func (w *worker) prepareLegacy() error {
-	if w.input = w.setup.State.Loops; len(w.input) > 0 {
+	w.input = w.setup.State.Loops
+	if len(w.input) > 0 {
 		if _, err := w.callHook(loopsExport, int32(len(w.input))); err != nil {
 			return err
 		}

@@ -79,7 +79,8 @@ func (w *worker) shareMemory() error {
 // capture happens between calls, when no guest state is on the native stack.
 func (w *worker) capture() ([]byte, error) {
 	g := w.guest
-	if w.serving = false; !w.refreshed {
+	w.serving = false
+	if !w.refreshed {
 		// Work that the sample left would otherwise be done by every clone.
 		const isLast = 0
 		if err := w.runHook(finishExport, millis(max(w.setup.Grace, hostcall.CatchUpLimit)), int32(isLast)); err != nil {

@@ -20,7 +20,8 @@ func newCache(through string) http.Handler {
 		pool, _ := postgres.OpenPool("orders")
 		load = func() { pool.QueryRow(context.Background(), query, "nobody").Scan(&sales) }
 	}
-	if load(); os.Getenv("RECIPE") != "" {
+	load()
+	if os.Getenv("RECIPE") != "" {
 		sdk.AfterClone(load)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

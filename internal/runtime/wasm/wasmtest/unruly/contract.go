@@ -16,7 +16,8 @@ func startProgram(kind, url string) {
 	start, recipe := programs[kind], os.Getenv("RECIPE") != ""
 	switch {
 	case caches[kind] != nil:
-		if price = loadPrice(); recipe {
+		price = loadPrice()
+		if recipe {
 			sdk.AfterClone(func() { price = loadPrice() })
 		}
 	case start != nil && recipe:

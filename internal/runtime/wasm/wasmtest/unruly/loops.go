@@ -94,6 +94,10 @@ var loops = map[string]func(url string){
 		sdk.AfterClone(func() { postOrExit(url) })
 		every(time.Hour, func() { post(os.Getenv("OTHER")) })
 	},
+	"job from start-up": func(url string) {
+		post(url + "/claim")
+		sdk.AfterClone(func() { post(url + "/done") })
+	},
 	"long poll":             func(url string) { go call(url + "/poll") },
 	"long poll from a hook": func(url string) { sdk.AfterClone(func() { go call(url + "/poll") }) },
 	"load in a goroutine":   func(url string) { go func() { poster = read(url + "/slow") }() },
