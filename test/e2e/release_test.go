@@ -147,7 +147,7 @@ func changedShare(t *testing.T, cluster *local.Cluster, from, to string) float64
 		defer files[i].Close()
 	}
 	changed := 0
-	for i := range files[0].Manifest().Chunks() {
+	for i := range min(files[0].Manifest().Chunks(), files[1].Manifest().Chunks()) { // a refresh leaves the module out
 		err := files[0].WithChunk(i, func(old snapshot.Chunk) error {
 			return files[1].WithChunk(i, func(c snapshot.Chunk) error {
 				if !bytes.Equal(old.Payload, c.Payload) {

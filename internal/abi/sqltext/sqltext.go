@@ -4,10 +4,8 @@ package sqltext
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
-	"unicode"
 )
 
 // Compiled at first use, since every worker process runs the node's initialisers.
@@ -42,51 +40,4 @@ func mentions(text string, words ...string) bool {
 		}
 	}
 	return false
-}
-
-// Reads reports whether text is a query that names no way of writing.
-func Reads(text string) bool {
-	switch word := firstWord(text); {
-	case strings.EqualFold(word, "with"):
-		return !mentions(strings.ToLower(text), "insert ", "update ", "delete ", "merge ")
-	default:
-		return strings.EqualFold(word, "select")
-	}
-}
-
-// plainWords are keywords, and functions that write nothing.
-var plainWords = strings.Fields(`select from join on using where and or not in exists any all as over filter by values union lateral when then else
-	count sum min max avg coalesce nullif greatest least cast extract lower upper length round now date_trunc unnest array array_agg string_agg json_agg jsonb_agg`)
-
-// CallsFunction reports whether text may call a function that writes, as in "SELECT sell(1)".
-func CallsFunction(text string) bool {
-	endsWord := func(r rune) bool { return r != '_' && r != '"' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
-	for {
-		before, after, found := strings.Cut(text, "(")
-		if !found {
-			return false
-		}
-		before = strings.TrimSpace(before)
-		if word := before[strings.LastIndexFunc(before, endsWord)+1:]; word != "" && !slices.Contains(plainWords, strings.ToLower(word)) {
-			return true
-		}
-		text = after
-	}
-}
-
-// firstWord passes over comments, such as those that name a generated query.
-func firstWord(text string) string {
-	for {
-		switch text = strings.TrimLeft(text, " \t\r\n("); {
-		case strings.HasPrefix(text, "--"):
-			_, text, _ = strings.Cut(text, "\n")
-		case strings.HasPrefix(text, "/*"):
-			_, text, _ = strings.Cut(text, "*/")
-		default:
-			if end := strings.IndexAny(text, " \t\r\n(*;"); end >= 0 {
-				return text[:end]
-			}
-			return text
-		}
-	}
 }

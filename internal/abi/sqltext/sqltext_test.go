@@ -28,25 +28,3 @@ func TestLeavesState(t *testing.T) {
 		}
 	}
 }
-
-func TestReads(t *testing.T) {
-	for text, want := range map[string]bool{
-		"SELECT 1": true, "-- name: Prices :many\n\tselect * from prices": true, "/* app */ (SELECT 1)": true, "WITH a AS (SELECT updated FROM b) SELECT * FROM a": true,
-		"WITH a AS (DELETE FROM b RETURNING *) SELECT * FROM a": false, "INSERT INTO a SELECT 1": false, "-- select": false, "": false,
-	} {
-		if Reads(text) != want {
-			t.Errorf("%q reads: %v", text, !want)
-		}
-	}
-}
-
-func TestCallsFunction(t *testing.T) {
-	for text, want := range map[string]bool{
-		"SELECT sell($1)": true, `SELECT * FROM shop."Sell" (1)`: true, "SELECT max(nextval('a'))": true,
-		"SELECT 1": false, "SELECT COUNT(*) FROM a WHERE b IN (1, (2)) AND c = (SELECT 1)": false,
-	} {
-		if CallsFunction(text) != want {
-			t.Errorf("%q calls one: %v", text, !want)
-		}
-	}
-}
