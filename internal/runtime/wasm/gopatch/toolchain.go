@@ -23,7 +23,8 @@ import (
 
 // Versions are the releases of Go that the changes were tested with, the newest last.
 var Versions = []string{
-	"go1.26.0", "go1.26.1", "go1.26.2", "go1.26.3", "go1.26.4", "go1.26.5", "go1.26.6", "go1.26.7", "go1.26.8", "go1.26.9",
+	"go1.26.0", "go1.26.1", "go1.26.2", "go1.26.3", "go1.26.4", "go1.26.5", "go1.26.6",
+	"go1.26.7", "go1.26.8", "go1.26.9", "go1.26.10", "go1.26.11", "go1.26.12",
 }
 
 // A Toolchain is an installed Go that the changes fit.
