@@ -8,6 +8,6 @@
 
 **Test.** `TestHandlerMayCollectGarbage`.
 
-**Cost.** The instance spins until the marking is over.
+**Cost.** The instance spun until the marking was over. [Now it marks meanwhile](old-generation.md).
 
 **Second reading.** Ran collections beside twelve goroutines that select, and 1,600 timers. That hung before the fix, and now gives the right sums.

@@ -1,5 +1,7 @@
 # What a clone does about garbage
 
+This design has been replaced by [an old generation](old-generation.md), and rebirth is gone.
+
 It never collects. When it has written to about 40 MiB, it is reborn from its snapshot between two requests.
 
 ## The problem
