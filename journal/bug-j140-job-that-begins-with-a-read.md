@@ -1,4 +1,4 @@
-# J140: every clone finished a job that began with a read (open)
+# J140: every clone finished a job that began with a read
 
 **Seen.** The parent took job 7. Its next call was `GET /order?id=7`, which passed for a reload, and the refund after it was never seen.
 
@@ -26,3 +26,6 @@ of one length show the same for ever, and one must be refused and the other not.
 
 **Given up, after attempts that failed.** Python's agent was changed to leave out TLS in trial clones whose calls are held back, and run. That refused a job whose next call is a write. The expected failure under TLS, which reads first, still passed,
 and a harmless reload that posts its cursor was refused, as was a daily login: the parent's own calls, which excuse that login in the clear, stay hidden. So it was dropped. For a job that a `GET` took, the attempt is the one under "What failed".
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` the queue's host refuses the deploy. An author who lists it all the same gets the job in each clone; taking jobs in the `after_clone` hook is right.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

@@ -1,4 +1,4 @@
-# J141: a bare connection beside a checking pool passed the deploy (open)
+# J141: a bare connection beside a checking pool passed the deploy
 
 **Seen.** A server kept one connection outside its pool. The deploy passed, and each clone's first use of it failed.
 
@@ -21,3 +21,6 @@ Also run, three times each: gunicorn with 2 to 5 workers and up to 8 threads aga
 
 **Given up,** after a run. Once more the hook's calls were made to excuse nothing. That refused the test's server, and also one whose hook opens a new connection and keeps the old one in a list that it never reads, which deploys today.
 Both hold a dead socket that no trial clone touches. Only a later request shows which of them uses it.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` the connection refuses the deploy, whatever the library. An author who lists its host under `checked_connections` all the same gets the failure; opening it in the `after_clone` hook is right.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

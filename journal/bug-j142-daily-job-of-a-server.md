@@ -1,4 +1,4 @@
-# J142: a Go server's daily loop, or a sleep until midnight, ran again in every clone (open)
+# J142: a Go server's daily loop, or a sleep until midnight, ran again in every clone
 
 **Seen.** A Go server that looked at the clock each second deployed, and every clone that was a day old sent the day's mail. So did any server that slept until midnight.
 
@@ -50,3 +50,6 @@ Nothing was built for a near job that retries or has a rounded sleep, or one tha
 
 **Second reading,** of the wait. A tester found that servers which write soon after they start still deploy. The wait holds the node's only deploy slot, so other deploys on that node wait too:
 one with a write 160 s after its start waited 151 s, while others showed "waiting for another deploy".
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` its call refuses the deploy. An author who lists the host under `background_hosts` all the same gets the job in each clone; scheduling it in the `after_clone` hook is right.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

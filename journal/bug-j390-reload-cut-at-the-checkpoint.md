@@ -1,4 +1,4 @@
-# J390: a reload that the checkpoint cut left clones with the deploy's price (open)
+# J390: a reload that the checkpoint cut left clones with the deploy's price
 
 **Seen.** A server with a long poll began a reload at each of its four checkpoints. The deploy passed, and a clone, whose copy of that call failed, served the old price until its next reload.
 
@@ -50,3 +50,6 @@ For a cut call with a new query there is only an argument: a poll's next cursor 
 | a fresh cursor each time | 0.9 s | 0.9 s |
 
 The fix is kept at that cost, which `stale_hosts` lifts. Leaving out a path that has more than a few queries was considered and not built: a reload beside a loop through that path's pages would have old data again.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` a snapshot holds a call only to a host under `checked_connections`. A clone then has data of at most `max_age` until its next reload, or fresh data if the `after_clone` hook reloads.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

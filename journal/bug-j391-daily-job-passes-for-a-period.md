@@ -1,4 +1,4 @@
-# J391: a daily job passes for a clean-up every few hours (open)
+# J391: a daily job passes for a clean-up every few hours
 
 **Seen.** Servers that slept until a time of day two and a half hours away deployed, if they counted the sleep in whole minutes or hours, and one of three with jitter did. Every clone that starts after that time runs the job.
 
@@ -28,3 +28,6 @@ A clean-up that polls `time.time()` is refused by the older rule for times of da
 
 **Given up, after an attempt that failed.** Further trial clones whose write gets other likely successes, `OK` and JSON with `"success": true`, were built and run. They told a job that looks for the word `success`.
 The expected failure, which looks for another word, still passed, and a harmless clean-up that parses its answer as JSON was refused, so it was dropped. Only the host knows what its success looks like.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` its call refuses the deploy. An author who lists the host under `background_hosts` all the same gets the job in each clone; scheduling it in the `after_clone` hook is right.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

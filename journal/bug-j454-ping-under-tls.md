@@ -1,4 +1,4 @@
-# J454: a timer that only pings under TLS is refused (open but for Node.js and redis-py)
+# J454: a timer that only pings under TLS is refused
 
 **Seen.** node-redis with `pingInterval` and TLS needs its host under `background_hosts` and `stale_hosts`. With those it sold rightly.
 
@@ -16,3 +16,6 @@ Other languages keep the expected failure; there was no time for their agents.
 
 **Given up** on a fix for every client, after a run. Letting a record of that length through cured the expected failure, and also passed a timer that pings and then sends a command, which is refused today. Both show that one record.
 Each further client would need a patch of its own, and none was built.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. The check is gone. Under `clone:` its connection needs `checked_connections` and `background_hosts`, as any other does, and one refusal says so.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

@@ -1,4 +1,4 @@
-# J476: the chores of other pools under TLS are refused (open)
+# J476: the chores of other pools under TLS are refused
 
 **Shows.** Mojolicious's prefork server with Mojo::Pg under TLS needs `background_hosts` and `stale_hosts`. Its manager replaces the workers in a clone of an old snapshot, and each frees its prepared statements as it leaves.
 So does any pool that fills or checks itself by a timer, other than those of [J470](bug-j470-pools-chores-under-tls.md). With those lines, the answers were right.
@@ -12,3 +12,6 @@ Reading the text at `SSL_write` was only thought through: a preloaded function c
 
 **Given up** on a fix for every pool, after a run. A Ruby timer that only connects and one that connects and reloads sent the stand-in the same eight bytes, PostgreSQL's request for TLS. Letting those through passed both, so the reload went unseen.
 Each further pool would need a patch of its own, and none was built.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. The check is gone. Under `clone:` the host needs `warmup_hosts` and `background_hosts`, as for any timer that connects.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

@@ -1,4 +1,4 @@
-# J630: a replaced connection loses what start-up left in its session (open in part)
+# J630: a replaced connection loses what start-up left in its session
 
 **Seen.** After [J456](bug-j456-pythons-default-pools.md), a server that ran `SET TIME ZONE` once on its pool's connection deployed, and its clones had another zone. So too with a temporary table, and with a Django thread in a transaction.
 
@@ -58,3 +58,6 @@ A tester's clones then stored rows and kept a time zone that a normal process ro
 
 The test has the first two's programs, both the lost setting and the harmless one. For other pools and drivers, poolers, temporary tables, custom settings and a superuser's nothing was built, and no proof is claimed.
 The argument is above: the relay cannot read TLS, and what a migration leaves on a connection looks like what a program needs there.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` the connection refuses the deploy, whatever the library. An author who lists its host under `checked_connections` all the same gets the failure; making the setting in the `after_clone` hook, or for each connection, is right.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

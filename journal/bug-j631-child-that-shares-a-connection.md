@@ -1,4 +1,4 @@
-# J631: a child that shares its parent's connection fails in clones (open in part)
+# J631: a child that shares its parent's connection fails in clones
 
 **Seen.** A parent checks its connection before each use, and a forked child uses the same one unchecked while the parent waits. Since [J453](bug-j453-connection-inherited-by-a-child.md) that deploys, and the child's query fails in a clone.
 
@@ -33,3 +33,6 @@ Nothing differs until that request comes, after the deploy. The same holds for a
 A speaker is also missed if it is not found waiting within 50 ms, as a parent in `epoll` never is, and once the 2 s are spent. Nothing was built for those.
 
 **After the second fix** a tester ran gunicorn with `--preload`, gevent, asyncio children and `multiprocessing` on a local cluster, and found no regression.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` the connection refuses the deploy, whatever the library. An author who lists its host under `checked_connections` all the same gets the failure; a connection for each process, from the `after_clone` hook, is right.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

@@ -1,4 +1,4 @@
-# J650: a released lock that stays in a global is refused (open but for redlock in Node.js)
+# J650: a released lock that stays in a global is refused
 
 **Seen.** A server took a lock of redlock's for a migration, released it, and kept the object in a global. The deploy asked for `repeating_ids`.
 
@@ -19,3 +19,6 @@ Nothing was found. No older test was changed, and the new one passed 6 runs.
 
 **Given up, after an attempt that failed.** Python's agent was changed to forget an id once `release` has been called on the object that made it, and run with an imitation. The released lock then deployed.
 So did a server whose buyers' requests take that lock again, and two of its clones took it under one id, so it was dropped. The two have the same start-up and the same lock.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. The check is gone. Under `clone:` the program needs no line.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

@@ -1,4 +1,4 @@
-# J70: clones share an id from start-up that only buyers' requests use (open)
+# J70: clones share an id from start-up that only buyers' requests use
 
 **Showed.** A server named the owner of its locks by a UUID from start-up, and its sample took no lock. The deploy passed. See [F2](bug-f2-owner-of-a-lock.md).
 
@@ -41,3 +41,6 @@ So is a released lock of redlock's that stays in a global, which no heap search 
 
 **Given up, after an attempt that failed.** The agents of Node.js and Python were changed to note every library's ids, and run. That refused the expected failure's server, and also harmless ones with the real node-cron 4, for a task's id,
 and with OpenTelemetry's `service.instance.id`. It was dropped: such an id and an owner are made and kept alike. For Go's fields the attempt that failed is the comparison of memory above.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` nothing looks for such an id any more, and clones share it unless the `after_clone` hook makes it. That is the author's part of the contract.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

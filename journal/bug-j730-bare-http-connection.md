@@ -1,4 +1,4 @@
-# J730: a bare HTTP connection from start-up fails in clones (open)
+# J730: a bare HTTP connection from start-up fails in clones
 
 **Showed.** Found by a reader of the fix of [J680](bug-j680-redis-py-excused-other-hosts.md), and then run. A Python server that kept an `http.client.HTTPSConnection` to port 443 deployed, and a clone's first call on it failed.
 So did one on any port, in the clear or with HTTP named in its handshake.
@@ -21,3 +21,6 @@ The tests of reloads are again what they were before the fix. The new tests pass
 **Given up,** after a second attempt that was built and run. It dropped only a socket that `http.client` had opened unasked, as it sent a request. That cured the expected failure, and left alone a socket that the program had supplied or connected, so nothing left in the clear.
 But against a host that ties a login to its connection, a program that logs in again after an error was given the answer for guests, with no error. It is right without that fix, and the case "a login" failed too.
 That case and the expected failure send the same request on the same kind of connection. They differ only in what they do after an error, and one needs it hidden while the other needs to see it.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. Under `clone:` the connection refuses the deploy, whatever the library. An author who lists its host under `checked_connections` all the same gets the failure; opening it in the `after_clone` hook is right.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

@@ -1,4 +1,4 @@
-# J900: busy workers with random ids are refused by chance (open)
+# J900: busy workers with random ids are refused by chance
 
 **Seen.** A tester found that the test of [J570](bug-j570-busy-workers-were-refused.md) failed in 5 of 12 runs on a busy machine, with a refusal that names `repeating_jobs`.
 
@@ -21,3 +21,6 @@ Even if chance refused 7 in 10, the test would fail in under 1 of 5,000 runs. It
 
 The tester proposed to ignore a read if the second start sent one of the same pattern, and its id is in no answer. That was not built. By reading, if start-up asks for `/orders/1234567`,
 it hides a request's queued job for `/orders/<new id>` and a nightly one for `/orders/20270106`, and an id in a compressed answer cannot be found. A job that every clone runs again is worse than a refusal that names its remedy.
+
+**Closed by [the contract](clone-contract-servers.md).** With its manifest unchanged the program runs as replicas, and is right. The check is gone. Under `clone:` the host needs `warmup_hosts` and `background_hosts`.
+`TestProgramsThatMisledTheOldChecks` takes the place of the tests above.

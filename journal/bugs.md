@@ -157,7 +157,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J60](bug-j60-batcher-with-no-timer.md): a batcher with no timer lost its rest unseen (open in part)
 - [J61](bug-j61-caches-that-answer-while-they-reload.md): more caches that answer while they reload gave the deploy's data (open in part)
 - [J62](bug-j62-daily-job-on-a-ticker.md): a daily job on a ticker ran again in every life (open in part)
-- [J70](bug-j70-ids-from-start-up.md): clones share an id from start-up that only buyers' requests use (open)
+- [J70](bug-j70-ids-from-start-up.md): clones share an id from start-up that only buyers' requests use
 - [J71](bug-j71-generators-with-no-agent.md): generators with no agent repeat in clones (closed)
 - [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
 - [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
@@ -171,9 +171,9 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J121](bug-j121-evicted-page-lost.md): an unmap that fails lost pages that the kernel had evicted
 - [J122](bug-j122-port-of-an-abandoned-call.md): a call that got the port of an abandoned one never connected
 - [J130](bug-j130-criu-counted-as-an-instance.md): CRIU could be counted as a second instance
-- [J140](bug-j140-job-that-begins-with-a-read.md): every clone finished a job that began with a read (open)
-- [J141](bug-j141-connection-beside-a-pool.md): a bare connection beside a checking pool passed the deploy (open)
-- [J142](bug-j142-daily-job-of-a-server.md): a Go server's daily loop, or a sleep until midnight, ran again in every clone (open)
+- [J140](bug-j140-job-that-begins-with-a-read.md): every clone finished a job that began with a read
+- [J141](bug-j141-connection-beside-a-pool.md): a bare connection beside a checking pool passed the deploy
+- [J142](bug-j142-daily-job-of-a-server.md): a Go server's daily loop, or a sleep until midnight, ran again in every clone
 - [J150](bug-j150-host-that-is-cut-off.md): places were given away while a host that was cut off still counted them
 - [J151](bug-j151-older-snapshots.md): an older snapshot keeps some of its release's faults (open)
 - [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if all who knew of it die (open)
@@ -227,8 +227,8 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J380](bug-j380-deploy-drops-claimed-work.md): a deploy dropped work that a loop had claimed
 - [J381](bug-j381-loop-that-counts-its-ticks.md): a loop that counts its ticks called early as a life ended (open in part)
 - [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date was refused as a daily job (open in part)
-- [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price (open)
-- [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours (open)
+- [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price
+- [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours
 - [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (closed)
 - [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stayed behind a catalog that nobody could give it
 - [J430](bug-j430-transport-of-a-library.md): a library with a transport of its own could make no call
@@ -239,7 +239,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J451](bug-j451-clone-serves-while-reconnecting.md): a clone served while its client was reconnecting
 - [J452](bug-j452-pool-without-a-listener.md): a pg pool with no listener for errors failed the deploy
 - [J453](bug-j453-connection-inherited-by-a-child.md): a connection that a child had only inherited refused the deploy
-- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused (open but for Node.js and redis-py)
+- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused
 - [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
 - [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy
 - [J470](bug-j470-pools-chores-under-tls.md): a pool's chores under TLS were refused as a job and as a reload
@@ -248,7 +248,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J473](bug-j473-no-advice-for-a-dead-connection.md): a sample that failed on a dead connection got no advice
 - [J474](bug-j474-handshakes-taken-for-ids.md): handshakes of TLS were warned of as repeating ids
 - [J475](bug-j475-puma-kills-its-workers.md): Puma killed all its workers in a clone of a snapshot older than a minute
-- [J476](bug-j476-other-pools-chores.md): the chores of other pools under TLS are refused (open)
+- [J476](bug-j476-other-pools-chores.md): the chores of other pools under TLS are refused
 - [J490](bug-j490-hung-disk-holds-a-deploy.md): one node's hung disk held up other nodes' deploys and repairs
 - [J491](bug-j491-holder-waits-for-its-own-disk.md): a node waited for its own hung disk, though another held the image
 - [J492](bug-j492-unread-log-stops-a-node.md): a node stopped planning, or died, when its log was not read
@@ -271,11 +271,11 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J621](bug-j621-rails-on-mysql.md): every Rails server on MySQL was refused for a lock that it never takes
 - [J622](bug-j622-reload-in-a-pool-of-objects.md): a reload by a program's own pool of objects passed the deploy
 - [J623](bug-j623-mojolicious-replaces-its-workers.md): Mojolicious replaced its workers in a clone of an old snapshot
-- [J630](bug-j630-session-lost-with-its-connection.md): a replaced connection loses what start-up left in its session (open in part)
-- [J631](bug-j631-child-that-shares-a-connection.md): a child that shares its parent's connection fails in clones (open in part)
-- [J632](bug-j632-scheduler-that-only-logs.md): a scheduler whose jobs only log is refused (open)
+- [J630](bug-j630-session-lost-with-its-connection.md): a replaced connection loses what start-up left in its session
+- [J631](bug-j631-child-that-shares-a-connection.md): a child that shares its parent's connection fails in clones
+- [J632](bug-j632-scheduler-that-only-logs.md): a scheduler whose jobs only log is refused
 - [J633](bug-j633-statement-name-taken-for-an-owner.md): the name of asyncpg's prepared statement was taken for an owner's id
-- [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused (open but for redlock in Node.js)
+- [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused
 - [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open)
 - [J670](bug-j670-fenced-after-its-cut-healed.md): a node was powered off after its cut had healed
 - [J671](bug-j671-call-lost-on-a-spare-connection.md): a command's call was lost on a spare connection
@@ -283,7 +283,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
 - [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
-- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up fails in clones (open)
+- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up fails in clones
 - [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
 - [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
 - [J742](bug-j742-keep-alive-answered-by-the-node.md): the node answered a server's keep-alive for a dead host
@@ -343,7 +343,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J937](bug-j937-senders-that-passed-the-deploy.md): a compiled or a bundled sender passed the deploy, and confirmed writes were lost
 - [J938](bug-j938-rubys-objectid-repeats.md): clones of a Ruby server made the same ObjectIds
 - [J939](bug-j939-harmless-kafka-clients-are-refused.md): some harmless clients of Kafka and NATS are refused (closed)
-- [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance (open)
+- [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance
 - [J970](bug-j970-id-reused-for-other-nodes.md): `scale --id` reported an earlier request's result for other nodes
 - [J930](bug-j930-nanoid-6-repeats-ids.md): clones repeated the ids of nanoid 6
 - [J933](bug-j933-nats-reply-to-another-buyer.md): a clone passed on another buyer's reply from NATS

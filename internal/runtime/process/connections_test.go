@@ -189,3 +189,16 @@ threading.Thread(target=keep, args=[connect(), %s], daemon=True).start()
 		},
 	})
 }
+
+// The release before the key clone had such a snapshot's clones wait until they had made the call again.
+func TestOlderSnapshotWhoseReloadWasCutIsOnlyStarted(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, "")
+	if s.fit().ColdOnly {
+		t.Fatal("a new snapshot cannot be cloned")
+	}
+	s.contents.State = append([]byte(`{"Cut":[{"Target":"db:5432","Digest":"00","Effect":1}],`), s.contents.State[1:]...)
+	if fit := s.fit(); fit.Err != nil || !fit.ColdOnly {
+		t.Errorf("got %+v", fit)
+	}
+}
