@@ -29,7 +29,7 @@ func judgeIDs(fn manifest.Function, first, second []exchange, now time.Time) (v 
 	var refused, named []field
 	doubts := map[field]string{}
 	doubt := func(f field, why string) {
-		if doubts[f] == "" && !excused(fn, f) {
+		if doubts[f] == "" && !mayRepeat(fn, f) {
 			doubts[f], named = why, append(named, f)
 		}
 	}
@@ -40,7 +40,7 @@ func judgeIDs(fn manifest.Function, first, second []exchange, now time.Time) (v 
 	for _, s := range findSeries(a, b) {
 		long, id := len(s.repeats) >= enough, s.looksLikeID(now)
 		switch {
-		case excused(fn, s.field) || slices.Contains(refused, s.field):
+		case mayRepeat(fn, s.field) || slices.Contains(refused, s.field):
 		case long && id && s.traces(a):
 			doubt(s.field, "repeats across clones, so different requests will share it in logs and traces")
 		case long && id:
@@ -81,8 +81,8 @@ func refuseIDs(fn manifest.Function, fields []field, compared string) error {
 
 func sampleName(fn manifest.Function) string { return fn.Sample.Method + " " + fn.Sample.Path }
 
-// excused also takes a field's dotted path, such as order.id, for its name.
-func excused(fn manifest.Function, f field) bool {
+// mayRepeat also takes a field's dotted path, such as order.id, for its name.
+func mayRepeat(fn manifest.Function, f field) bool {
 	return slices.ContainsFunc(fn.RepeatingIDs, func(listed string) bool {
 		return strings.EqualFold(listed, f.name) || f.kind == "field" && strings.HasSuffix(listed, "."+f.name)
 	})

@@ -68,7 +68,7 @@ func (r refusal) Error() string {
 	if len(findings) == 0 {
 		return text
 	}
-	return fmt.Sprintf("%s\n\nIn %s, each in place of any that has its key:\n%s\nOr say `clone: false`, and each instance starts itself.",
+	return fmt.Sprintf("%s\n\nWith `clone: false` each instance starts itself. To be cloned, put this in %s, in place of the same keys:\n%s",
 		text, manifest.FileName, strings.Join(linesOf(findings), "\n"))
 }
 

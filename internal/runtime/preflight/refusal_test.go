@@ -37,7 +37,8 @@ func TestOneRefusalListsEveryChangeAndOneLineForEachKey(t *testing.T) {
 		t.Errorf("the refusal is: %v", err)
 	}
 	fn = pasted(t, err)
-	if got := fmt.Sprint(fn.Clone, fn.BackgroundHosts, fn.SharedGenerators); got != "{on [db:5432 pay.example] 1h0m0s} [db:5432] [old xid ulid]" {
+	if got := fmt.Sprint(fn.Clone, fn.BackgroundHosts, fn.SharedGenerators); got !=
+		"{on [db:5432 pay.example] 1h0m0s} [db:5432] [old xid ulid]" {
 		t.Errorf("its lines give %s", got)
 	}
 	if Join(nil, nil) != nil || Join(cause).Error() != cause.Error() {

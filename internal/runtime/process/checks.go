@@ -58,7 +58,8 @@ func checkConnections(fn manifest.Function, e parentEvidence) error {
 		return nil
 	}
 	return preflight.Finding{
-		Problem: fmt.Sprintf("the node ended the server's connections before its checkpoint, as a restarting host would, and the server %s.\n"+
+		Problem: fmt.Sprintf("the node ended the server's connections before its checkpoint, as a restarting host would, "+
+			"and the server %s.\n"+
 			"They are dead in every clone, and so are their locks, LISTENs and settings. "+
 			"Close them in the before_checkpoint hook and open them in the after_clone hook.", strings.Join(seen, ", and ")),
 		Condition: "If the server replaces a dead connection without failing a request, and keeps nothing on one that a new one would lack",
@@ -70,8 +71,8 @@ func checkConnections(fn manifest.Function, e parentEvidence) error {
 func parentWarnings(fn manifest.Function, e parentEvidence) []string {
 	warnings := floodWarnings(fn, e.inUse)
 	if !e.rested {
-		warnings = append(warnings, fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v of its last "+
-			"request. Every clone will go on with that work, and may wait %v for it before it serves. "+
+		warnings = append(warnings, fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v "+
+			"of its last request. Every clone will go on with that work, and may wait %v for it before it serves. "+
 			"Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", 2*parentRestLimit, restLimit))
 	}
 	if len(e.written) > 0 {
@@ -120,8 +121,8 @@ func timerWarnings(fn manifest.Function, parent parentEvidence, e timerEvidence)
 		if e.called[host] == 0 {
 			warnings = append(warnings, fmt.Sprintf("on SIGTERM, a trial clone that had served nothing called %s. "+
 				"If it sends what start-up had buffered, every clone will send that again. "+
-				"If it logs out of a session from start-up, the first clone to end logs out all the others; log in from the after_clone hook. "+
-				"If it does neither, list the host under background_hosts", host))
+				"If it logs out of a session from start-up, the first clone to end logs out all the others; "+
+				"log in from the after_clone hook. If it does neither, list the host under background_hosts", host))
 		}
 	}
 	return warnings
@@ -134,5 +135,6 @@ func adviseOnConnections(err error, e parentEvidence) error {
 	}
 	return fmt.Errorf("%w\nThe server holds connections to %s, which are dead in every clone. A request that uses one unchecked fails. "+
 		"Have its pool check each connection before it is used, and make its settings on each new one. "+
-		"Or close them in the before_checkpoint hook, or open them anew in the after_clone hook", err, strings.Join(e.held.hosts(), " and "))
+		"Or close them in the before_checkpoint hook, or open them anew in the after_clone hook",
+		err, strings.Join(e.held.hosts(), " and "))
 }

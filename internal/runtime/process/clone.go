@@ -32,7 +32,8 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 		return nil, err
 	}
 	in := r.newInstance(spec.ID, spec.Function)
-	if err := in.start(ctx, t, birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}}); err != nil {
+	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
+	if err := in.start(ctx, t, birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files}); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
 	go in.watch(img, newBudget(spec, t.platform))
@@ -112,7 +113,8 @@ func (in *instance) awaitReady(ctx context.Context, limit time.Duration) (waited
 			last = fmt.Sprint("the answer ", answer.Status)
 		}
 		if in.cell.Err() != nil || time.Until(until) <= pause || !poll.Sleep(ctx, pause) {
-			return true, cmp.Or(in.cell.Err(), context.Cause(ctx), fmt.Errorf("it was not ready after %v: GET %s got %s", limit, in.fn.ReadyPath(), last))
+			return true, cmp.Or(in.cell.Err(), context.Cause(ctx),
+				fmt.Errorf("it was not ready after %v: GET %s got %s", limit, in.fn.ReadyPath(), last))
 		}
 	}
 }
@@ -166,8 +168,10 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: whileStopped,
-		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
-			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + scratchPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds)},
+		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies,
+			ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
+			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + scratchPath,
+			Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds)},
 	})
 	if err != nil {
 		in.end()

@@ -29,7 +29,7 @@ func TestWarmUpThatCallsAnUnlistedHostIsRefused(t *testing.T) {
 		"for the sample": refused(`route("/", lambda _: fetch("/prices") and None)`, asItIs),
 		"in its hook": refused(`route("/flush", lambda _: fetch("/spans") and None)`,
 			func(_ *provider, fn *manifest.Function) { fn.BeforeCheckpoint = "/flush" }),
-		"in vain, so that it has a fallback": refused("try: fetch('/prices')\nexcept OSError: price = 50", func(_ *provider, fn *manifest.Function) {
+		"in vain": refused("try: fetch('/prices')\nexcept OSError: price = 50", func(_ *provider, fn *manifest.Function) {
 			fn.AllowHosts = []string{fmt.Sprint("127.0.0.1:", claimOnePort(t))}
 			fn.Env["PROVIDER"] = "http://" + fn.AllowHosts[0]
 		}),
@@ -83,11 +83,15 @@ def beat():
     try: kept.send(b"alive")
     except OSError: pass
 every(0.03, beat)`),
-		"an IPv6 socket":                        refused("still held 1 to %s", `kept = socket.socket(socket.AF_INET6); kept.connect(("::ffff:127.0.0.1", dial().getpeername()[1]))`),
-		"a child's":                             refused("still held 1 to %s", "kept = connect()\nif os.fork() == 0: threading.Event().wait()\nkept.close()"),
-		"one that it opens again after a pause": refused("opened 1 to %s again", watch+`again = lambda: (time.sleep(0.5), follow(again)); follow(again)`),
-		"a pool that is listed":                 works(checkingPool, "checked(); query(pool[0])", checked),
-		"a client that notices the end":         works(watch+`follow(lambda: None)`, "query(connect())"),
+		"an IPv6 socket": refused("still held 1 to %s", `kept = socket.socket(socket.AF_INET6)
+kept.connect(("::ffff:127.0.0.1", dial().getpeername()[1]))`),
+		"a child's": refused("still held 1 to %s", `kept = connect()
+if os.fork() == 0: threading.Event().wait()
+kept.close()`),
+		"one that it opens again after a pause": refused("opened 1 to %s again", watch+`again = lambda: (time.sleep(0.5), follow(again))
+follow(again)`),
+		"a pool that is listed":         works(checkingPool, "checked(); query(pool[0])", checked),
+		"a client that notices the end": works(watch+`follow(lambda: None)`, "query(connect())"),
 		"closed in the hook": works(checkingPool+`route("/close", lambda _: pool.clear())`, "query(connect())",
 			func(fn *manifest.Function) { fn.BeforeCheckpoint = "/close" }),
 		"a listed one that the sample uses unchecked": func(t *testing.T) {
@@ -185,7 +189,8 @@ threading.Thread(target=keep, args=[connect(), %s], daemon=True).start()
 		},
 		"it keeps them": func(t *testing.T) {
 			store, clients := newStore(t)
-			expectRefusal(t, "handle the loss of an idle connection", store, clients+fmt.Sprintf(pool, "None"), func(fn *manifest.Function) { fn.WarmupTimeout = 30 * time.Second })
+			expectRefusal(t, "handle the loss of an idle connection", store, clients+fmt.Sprintf(pool, "None"),
+				func(fn *manifest.Function) { fn.WarmupTimeout = 30 * time.Second })
 		},
 	})
 }

@@ -251,7 +251,8 @@ after_the_warm_up(reload)`),
 			refusal: reconnects, breaks: true,
 		},
 		"J70 an owner that a library makes": {
-			program: withProvider(inTheClear, `library = compile("import uuid; owner = str(uuid.uuid4())", "/app/site-packages/store/client.py", "exec")
+			program: withProvider(inTheClear, `source = "import uuid; owner = str(uuid.uuid4())"
+library = compile(source, "/app/site-packages/store/client.py", "exec")
 def begin(): exec(library, globals())`),
 			isRight: sendsNoRepeats(`fetch("/lock/" + owner)`, "/lock/"), breaks: true,
 		},

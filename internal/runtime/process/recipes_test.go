@@ -3,8 +3,8 @@ package process_test
 import (
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -94,7 +94,7 @@ def price():
 `
 	inGo := func(open, query string) func(*testing.T) {
 		return func(t *testing.T) {
-			build := fmt.Sprintf("here=$PWD; cd %q; CGO_ENABLED=0 go build -o $here/server $here/main.go", must(filepath.Abs("."))) // for pgx
+			build := fmt.Sprintf("here=$PWD; cd %q; CGO_ENABLED=0 go build -o $here/server $here/main.go", must(os.Getwd()))
 			source := fmt.Sprintf(pooledGo, open, query)
 			s, err := deploySource(t, "main.go", source, build, []string{"./server"}, connected, checked, warmsUpWithAllHosts, inBackground)
 			expectPrice(t, s, err)
@@ -104,7 +104,8 @@ def price():
 		"SQLAlchemy with its ping": inPython("python3-sqlalchemy",
 			alchemy+`engine = sqlalchemy.create_engine(os.environ["DATABASE"], pool_pre_ping=True)`, checked),
 		"SQLAlchemy closed in the hook": inPython("python3-sqlalchemy",
-			alchemy+`engine = sqlalchemy.create_engine(os.environ["DATABASE"]); route("/close", lambda _: engine.dispose())`, closesInItsHook),
+			alchemy+`engine = sqlalchemy.create_engine(os.environ["DATABASE"]); route("/close", lambda _: engine.dispose())`,
+			closesInItsHook),
 		"Django with its health checks": inPython("python3-django", `import concurrent.futures, django.conf, django.core.signals, django.db
 django.conf.settings.configure(DATABASES={"default": dict(ENGINE="django.db.backends.postgresql", HOST="localhost", NAME="postgres",
     PORT=os.environ["DATABASE"].split(":")[2].split("/")[0], USER="shop", CONN_MAX_AGE=600, CONN_HEALTH_CHECKS=True)})
@@ -152,7 +153,8 @@ func TestReloadQueueWorkerAndTracingWorkInClonesByTheirRecipes(t *testing.T) {
 	const clones, refundsEach = 3, 10
 	fn, artifact := processtest.Recipes(t)
 	db, connected := encryptedPostgres(t)
-	must(db.Exec(t.Context(), "CREATE TABLE prices AS SELECT 50 AS cents; CREATE TABLE refunds (name text); GRANT ALL ON prices, refunds TO shop"))
+	must(db.Exec(t.Context(), `CREATE TABLE prices AS SELECT 50 AS cents; CREATE TABLE refunds (name text);
+		GRANT ALL ON prices, refunds TO shop`))
 	connected(&fn)
 	fn.Clone.WarmupHosts, fn.BackgroundHosts = fn.AllowHosts, fn.AllowHosts
 	redis, collector := startRedis(t), newProvider(t, inTheClear, nil)

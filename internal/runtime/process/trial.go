@@ -157,8 +157,8 @@ func (w *warmup) measureClone(ctx context.Context, t *template, parent parentEvi
 	defer clone.letFinish()
 	defer context.AfterFunc(ctx, func() { clone.dismiss(context.Cause(ctx)) })()
 	if clone.restless && parent.rested {
-		w.warn(fmt.Sprintf("a trial clone was still at work, or waiting for a host, %v after its start. Every clone will take that long to serve. "+
-			"Begin a long poll a moment after the after_clone hook has answered", restLimit))
+		w.warn(fmt.Sprintf("a trial clone was still at work, or waiting for a host, %v after its start. "+
+			"Every clone will take that long to serve. Begin a long poll a moment after the after_clone hook has answered", restLimit))
 	}
 	err := clone.sample(w.fn.SampleRequest())
 	if err == nil {

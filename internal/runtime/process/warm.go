@@ -52,7 +52,8 @@ type warmup struct {
 	hot   []int64
 }
 
-func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact []byte,
+	progress func(string)) (snapshot.Contents, io.Closer, error) {
 	if progress == nil {
 		progress = func(string) {}
 	}
