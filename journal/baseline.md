@@ -25,4 +25,4 @@ What a first version had to show:
 - A tree at least two deep, and at most 1.5 images into a site: **met**.
 - Scaling out and in under a stock client was not run on this commit.
 
-The gain since is in [performance.md](../docs/performance.md).
+The gain since is in [the figures of 0.1](measurements/performance-0.1-and-0.2.md).

@@ -39,7 +39,7 @@ node's processors. The other way is not to need the node in time: **hand a busy 
 | `burst-16` | 14.0, 11.9, 10.1 | 17.8*, 9.1, 10.4 |
 
 It pays wherever holders are the limit. The burst is bound by the copies' CPU, and shows no clear gain. On separate machines see
-[performance-first-fleets.md](../docs/performance-first-fleets.md#before-surge-copying). This table was made before the two fixes below.
+[performance-first-fleets.md](measurements/performance-first-fleets.md#before-surge-copying). This table was made before the two fixes below.
 
 ## How it stays exact
 

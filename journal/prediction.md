@@ -5,7 +5,7 @@
 
 **Now** nodes measure themselves, and the planner predicts when each would serve and what that saves. [docs/planner.md](../docs/planner.md) has the rules.
 
-**Test bed:** the simulator, unless said. The `-32` scenarios use the probe of 32 real machines (`docs/reports/fleet/costs-32.yaml`, and
+**Test bed:** the simulator, unless said. The `-32` scenarios use the probe of 32 real machines (`journal/measurements/reports/fleet/costs-32.yaml`, and
 `costs-32-uneven.yaml` with eight links capped). Seeds 1 to 5, median (worst). "Before" is 593af92, which also lacks pulling and the working set.
 
 | Lost, % | Before | 5f95257 | `random` | Error of the prediction |

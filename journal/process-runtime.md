@@ -1,7 +1,7 @@
 # Cloning unmodified servers with CRIU
 
 Test bed: one 32-core VM, shared with other work, with modelled links. CRIU 3.17, Linux 7.3, Node.js 20. Nothing here
-was measured across real machines; [docs/performance-first-fleets.md](../docs/performance-first-fleets.md#an-unmodified-server) has one clone in each mode there.
+was measured across real machines; [performance-first-fleets.md](measurements/performance-first-fleets.md#an-unmodified-server) has one clone in each mode there.
 
 ## One way to restore
 

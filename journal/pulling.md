@@ -66,7 +66,7 @@ On C it was still 1.12 to 1.19, and 1.51 with a parent killed and another frozen
 
 ## Every run on machines
 
-Lost checkouts, and seconds until a scale request was ready. Standby is `evicted` unless said. The reports are in [docs/reports/fleet](../docs/reports/fleet/).
+Lost checkouts, and seconds until a scale request was ready. Standby is `evicted` unless said. The reports are in [journal/measurements/reports/fleet](measurements/reports/fleet/).
 
 | | B, 10f2086 | C, 22fcfdc | C, 3aad037 | C, 0.1 |
 |---|---|---|---|---|

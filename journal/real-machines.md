@@ -1,7 +1,7 @@
 # What real machines broke
 
-The figures and the hardware are in [docs/performance-fleet.md](../docs/performance-fleet.md) and
-[docs/performance-first-fleets.md](../docs/performance-first-fleets.md). This is what went wrong at each size, in order.
+The figures and the hardware are in [performance-fleet.md](measurements/performance-fleet.md) and
+[performance-first-fleets.md](measurements/performance-first-fleets.md). This is what went wrong at each size, in order.
 
 ## How a run is started
 

@@ -82,7 +82,7 @@ benchmark that has all nodes in one.
 
 With one kind of machine, and costs written by hand, the simulator was 33 to 43% off on three of seven runs on 100 rented
 machines. We compared each node's samples, not the losses, and found these faults in the model. The predictions are in
-[performance-first-fleets.md](../docs/performance-first-fleets.md#the-simulator).
+[performance-first-fleets.md](measurements/performance-first-fleets.md#the-simulator).
 
 | What the nodes showed | The model now |
 |---|---|

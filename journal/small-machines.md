@@ -60,4 +60,4 @@ that has started cannot be moved. With the short window as well, none of fourtee
 
 A two-core receiver needs about 1.5 s for this image even when it relays nothing, mostly for the provider's tunnel, and the
 holders are full 1.25 s into the ramp. We concluded that two cores cannot reach 1% at this load. With four, 20 machines lost 0.035% before
-any of this. That conclusion was wrong: with later changes, two other such fleets [lost 0.07 to 0.41%](../docs/performance-first-fleets.md#before-surge-copying).
+any of this. That conclusion was wrong: with later changes, two other such fleets [lost 0.07 to 0.41%](measurements/performance-first-fleets.md#before-surge-copying).

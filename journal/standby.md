@@ -58,7 +58,7 @@ requests, and then wait for pages on cores that the copies are using. One run is
 ## On 32 machines
 
 Four cores each, four sites, the checkout. Each figure is one run. The on-sales and bursts are of 3074406, and their reports are in
-[docs/reports/fleet](../docs/reports/fleet/). The first `prestarted`, steady and release runs are of 5f61e66.
+[journal/measurements/reports/fleet](measurements/reports/fleet/). The first `prestarted`, steady and release runs are of 5f61e66.
 One more on-sale, at b8386f0, lost nothing, with a p99 of 19.5 ms.
 
 | | Lost, % | p99, ms | Cost | Idle node, MB |

@@ -31,7 +31,7 @@ invalid 3.7% against 1.2, 1.3 and 2.0%; `crowded-24` 6.0, 4.6 and 10.1% against 
 
 ## On rented machines
 
-The commits before and after took turns on the same machines ([every run](../docs/performance-fleet.md#the-latest-runs)).
+The commits before and after took turns on the same machines ([every run](measurements/performance-fleet.md#the-latest-runs)).
 
 | On-sale | Lost without, % | With | p99 without, ms | With |
 |---|---|---|---|---|

@@ -20,7 +20,7 @@ node of the fleet, up to 300.
 | the slow start | 53.9%, 6.4 | 61.4%, 6.6 | 44.1%, 5.8 |
 | and the longer rest, then for near nodes too and with no cap | 48.8%, 6.0 | 55.2%, 7.8 | 42.3%, 5.7 |
 
-**Seeds 101 to 300, as built** (`forktree sim scenarios/fleet/burst-320.yaml --costs docs/reports/fleet/costs-320-b.yaml --seed N`).
+**Seeds 101 to 300, as built** (`forktree sim scenarios/fleet/burst-320.yaml --costs journal/measurements/reports/fleet/costs-320-b.yaml --seed N`).
 All 200 requests ended ready: after 5.4 s at the median, 7.2 s at the 95th percentile and 12.9 s at worst. The median loss was 44%, and
 223 lost 48%. Two runs were not at capacity when their ten seconds of load ended: seed 177 (12.9 s; before, it never was) and
 158 (9.4 s; before, 5.7). We did not find out why those are slow.

@@ -18,7 +18,7 @@ The trees now join only sites, and groups of nodes; within a group, [chunks are 
 | 16 stripes | 1.9% (2.0) | 0.82 s (1.07) | 16% (17) | 1.00 s (1.05) |
 
 (The 40-site run scores 4 s, not 10, so its shares are larger.) `star` and `doubling` are in
-[performance.md](../docs/performance.md).
+[the figures of 0.1](measurements/performance-0.1-and-0.2.md).
 
 A binary tree halves every link. A chain runs at full speed, but is 20 sites long. With stripes, a member spends its
 whole uplink on one stripe and is a leaf on the rest, so each tree is two or three deep and no link carries more than

@@ -9,7 +9,7 @@
 //
 // An instance handles one request at a time. Goroutines, timers and contexts work
 // as on any server, also after the answer, and the instance keeps its memory until it stops.
-// docs/differences.md lists all that differs from a normal server.
+// docs/go-functions.md lists all that differs from a normal server.
 //
 // Each instance starts itself, unless the manifest says clone:. Then it is a copy of one start,
 // paused and resumed many times. A clone gets new values from crypto/rand and from every generator

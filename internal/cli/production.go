@@ -14,7 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/fencing"
 )
 
-// productionFlags are those of `node` that docs/operations.md explains.
+// productionFlags are those of `node` that docs/operations.md and docs/gateway.md explain.
 func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("production", pflag.ContinueOnError)
 	flags.SortFlags = false

@@ -28,7 +28,7 @@ func TestExampleLoadsAndSurvivesStorage(t *testing.T) {
 }
 
 func TestDocumentedDefaults(t *testing.T) {
-	page, err := os.ReadFile("../../docs/guest-interface.md")
+	page, err := os.ReadFile("../../docs/manifest.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/local"
 )
 
-// These tests follow the recipes of docs/operations.md.
+// These tests follow the recipes of docs/recovery.md.
 
 func freeAddrs(t *testing.T, count int) (addrs []string) {
 	ports, claim, err := local.ClaimPorts(count)

@@ -14,7 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/local"
 )
 
-// These tests follow the recipes of docs/operations.md, with revisions that lie on different nodes.
+// These tests follow the recipes of docs/operations.md and docs/recovery.md, with revisions that lie on different nodes.
 
 func awaitStoredTwice(t *testing.T, cluster *local.Cluster, revisions []*apiv1.Function) {
 	clustertest.Eventually(t, func() error {

@@ -20,7 +20,7 @@ func fleetCommand() *cobra.Command {
 		Short: "Run a scenario on many machines",
 		Long: `Start "probe" or "run" on every machine, by whatever means you manage them with,
 collect the small file that each writes, and give those to "floor" or "merge".
-docs/fleet.md has the whole procedure.`,
+docs/lab.md has the whole procedure.`,
 		Example: "  forktree fleet merge scenarios/onsale-16.yaml summaries/*.json.gz",
 	}
 	cmd.AddCommand(withJSON(probeCommand(), "the probe"), withJSON(floorCommand(), "the figures"),

@@ -112,7 +112,7 @@ func TestNoImageBeatsTheWire(t *testing.T) {
 func TestSwampedHoldersStillSendTheImage(t *testing.T) {
 	t.Parallel()
 	o := options(t, "fleet/burst-320", policy.Default)
-	costs, err := LoadCosts("../../../docs/reports/fleet/costs-320-b.yaml")
+	costs, err := LoadCosts("../../../journal/measurements/reports/fleet/costs-320-b.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
-// documented are the differences that docs/process-runtime.md lists, by their probes' names.
+// documented are the differences that docs/cloned-servers.md lists, by their probes' names.
 var documented = []string{
 	"process.cpu_time", "process.affinity", "process.timer_slack", "process.huge_pages", "process.personality", "process.filters",
 	"files.changed", "files.blocks", "sockets.peer",

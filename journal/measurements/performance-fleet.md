@@ -1,15 +1,15 @@
 # On real machines
 
-We ran the on-sale on up to 320 rented virtual machines, as [fleet.md](fleet.md) describes. **The 800 of the design could not be had**,
+We ran the on-sale on up to 320 rented virtual machines, as [docs/lab.md](../../docs/lab.md#on-many-machines) describes. **The 800 of the design could not be had**,
 so nothing here was measured at that size. All of this page is of 0.1, without standby;
-[performance.md](performance.md#with-standby-as-shipped) has 32 machines with it.
+[performance-0.1-and-0.2.md](performance-0.1-and-0.2.md#with-standby-as-shipped) has 32 machines with it.
 
 On 320 machines the on-sale lost 0.20 to 0.53%, and on 40 small ones 0.05 to 0.23%. Cold starts lost 16 to 22% on
 [earlier fleets](performance-first-fleets.md) of those sizes. **The burst missed its target on the 320:** it took about 7 s.
 
 ## The latest runs
 
-Two commits took turns on the same machines, with one seed for each pair. d2bdfe9 is the last without [surge copying](../journal/surges.md);
+Two commits took turns on the same machines, with one seed for each pair. d2bdfe9 is the last without [surge copying](../surges.md);
 a58ccf8 added it, and 18c427b has three fixes more. The reports are `SCENARIO-COMMIT-SEED.json` in [reports/fleet/](reports/fleet/),
 the 320's without their trees.
 
@@ -52,7 +52,7 @@ and gave up 0.2 s later. The report counts 6,267 requests as broken promises; th
 | The simulator predicts the runs within 25% | met for the median on-sale, the outage and the burst; **missed** on the 40 |
 
 The first 320 took 3.6 and 5.4 s over the burst. Three runs cannot tell whether surge copying slows it; in the simulator it makes no
-steady difference. [The journal](../journal/real-machines.md#a-second-320) has what we know.
+steady difference. [The journal](../real-machines.md#a-second-320) has what we know.
 
 ## Loss of power
 
