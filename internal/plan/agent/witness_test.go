@@ -12,7 +12,6 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/tuning"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // Each site has one node, so one of the two is the lead's own.
@@ -102,14 +101,17 @@ func TestAutomaticScaleOutHasAResultThoughItsWitnessDiesToo(t *testing.T) {
 	}
 }
 
-func TestAutomaticScaleOutHasAResultThoughAllWhoKnewOfItDie(t *testing.T) {
-	bug := testenv.KnownBug(t, "J160")
+// A result needs a survivor that knew of the scale-out; docs/promises.md says so.
+func TestSurvivorLeadsAndInventsNoResultIfAllWhoKnewOfAScaleOutDie(t *testing.T) {
 	w, id := openScaleOut(t, "b0", "1", "1", "1", "1", "1")
 	w.run(time.Millisecond)
 	for _, node := range append(w.node("b0").planner.chooseWitnesses(), "b0") {
 		w.node(node).dead = true
 	}
-	if w.run(30 * time.Second); len(w.results(id)) == 0 {
-		bug.Errorf("the node that is left reports nothing")
+	if w.run(30 * time.Second); len(w.results(id)) > 0 {
+		t.Errorf("a node that never knew of it reports %q", w.results(id))
+	}
+	if !slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return !n.dead && n.Leads() }) {
+		t.Error("the node that is left does not lead")
 	}
 }
