@@ -1,12 +1,15 @@
 # The journal
 
 Each page has a problem, the options with their measured numbers, and the wrong guesses. A figure is that of the commit
-and the test bed that its page names; [docs/performance.md](../docs/performance.md) has the present ones.
+and the test bed that its page names; [docs/performance.md](../docs/performance.md) has the present ones, and
+[measurements](measurements/README.md) the earlier ones. Pages are history, so they may name tests, files and checks that have since been deleted.
 
 ## The design
 
 Read these first, in this order.
 
+- [replicas-by-default](replicas-by-default.md): why cloning must be asked for, and why the guessing went
+- [renewal](renewal.md): replacing a snapshot before it is `max_age` old
 - [runtime](runtime.md): WebAssembly on wasmtime, one process for each instance
 - [tree](tree.md): the shape of the fork tree, so that no link carries an image twice or waits for a whole one
 - [pulling](pulling.md): chunks are asked of several parents, so that no copy waits for a slow edge
@@ -16,8 +19,8 @@ Read these first, in this order.
 - [standby](standby.md): which images idle memory holds, and how they get there
 - [prediction](prediction.md): heat as a prediction from measured speeds, and each rule taken out in turn; before it, [a weighted score](heat.md)
 - [routing](routing.md): where a request goes when its own node is full
-- [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops
-- [garbage](garbage.md): a clone never collects, and is reborn instead
+- [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by [replicas-by-default](replicas-by-default.md): loops are no longer judged, and no timer fires early
+- [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded**: every instance now collects, and keeps its memory
 - [chunks](chunks.md): their size, codec, hash and proofs
 
 ## Keeping the promises
@@ -31,7 +34,8 @@ Read these first, in this order.
 - [holds](holds.md): keeping a held total through changes of planner
 - [splits](splits.md): one lead whichever nodes die, and whichever links are cut
 - [client-memory](client-memory.md): one budget for what clients hold, and how a hang-up is seen
-- [mixed-versions](mixed-versions.md): what a node of 0.1 can and cannot do beside a newer one
+- [mixed-versions](mixed-versions.md): what a node of 0.1 can and cannot do beside a newer one. **Superseded** by versions
+- [versions](versions.md): protocols name their versions, and a node that is too old is kept out
 - [fair-admission](fair-admission.md): sharing instances between clients, so that bots cannot take the sale
 - [large-bodies](large-bodies.md): a full connection must not fail every call on it
 - [draining](draining.md): others start before a node stops
@@ -68,11 +72,12 @@ Read these first, in this order.
 - [fast-clones](fast-clones.md): a server's clones share memory, and are warm, with no tuning
 - [restored-state](restored-state.md): what CRIU needs, what it loses, and what a clone could hide
 - [server-connections](server-connections.md): one connection for each request, and a relay that does not answer for the host
-- [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends
+- [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends. **Partly superseded**: the node no longer reads calls to tell whether a reload failed
 - [file-identity](file-identity.md): device numbers, locks, links and listings in a clone
 - [images](images.md): a container image's files inside its snapshot
-- [random-numbers](random-numbers.md): clones of a server draw their own, with no hook
+- [random-numbers](random-numbers.md): clones of a server draw their own, with no hook. **Partly superseded**: seeds are no longer compared, and other runtimes are refused
 - [hooks-and-workers](hooks-and-workers.md): a hook reaches every process that answers requests
+- [examples-in-the-program](examples-in-the-program.md): the commands work away from the repository
 - [pools](pools.md): database connections belong to the node
 - [repeating-ids](repeating-ids.md): telling a cloned generator from values that are rightly equal
 - [bounds](bounds.md): what one function could take from its node, and what stops it now
@@ -86,13 +91,14 @@ Read these first, in this order.
 
 - [bugs](bugs.md): a page for each that a review found, and for those that came to light in fixing them
 - [hunt-servers-java-ruby](hunt-servers-java-ruby.md): servers in Java, Ruby, PHP, Perl and Go, as replicas and as clones
+- [changes-in-0.2](changes-in-0.2.md): the full changelog of that release
 - [cost-of-fixes](cost-of-fixes.md): what fixing them cost in speed
 - [promise-checks](promise-checks.md): every run of an outside checker
 - [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
 - [hunt-node-and-python-servers](hunt-node-and-python-servers.md): ordinary servers with TLS to their databases, run both ways
 - [hunt-faults](hunt-faults.md): lost power, disks that hang, logs that nobody reads, and commands that race
 - [hunt-code](hunt-code.md): the platform's changed code read afresh, and operators' ordinary actions
-- [workarounds](workarounds.md): the known issues' advice, tried
+- [workarounds](workarounds.md): the advice of 0.2's known issues, tried. **Superseded**, since most of those are closed
 - [checker](checker.md): judging the promises without trusting the nodes
 - [faults](faults.md): the fault tests, and the bugs that they found
 - [simulator](simulator.md): what it models, and how far it is off

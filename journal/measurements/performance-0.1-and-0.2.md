@@ -226,3 +226,34 @@ go test ./test/cost -bench . -benchtime 1x
 ```
 
 Add `--policy NAME` for a rival. Each `report.html` has its run's plots.
+
+## The summary in the README of 0.2.0
+
+A checkout is lost if it has no correct answer within 250 ms. In brackets is the worst of three real runs, or five simulated.
+
+**The on-sale is absorbed with Go functions, and not yet with ordinary servers.** With 16 nodes on one quiet 32-core machine, it lost nothing with the Go checkout,
+but 31% (48%) with the one in Node.js and 54% (71%) with the one in Java. [Those runs](../cost-of-fixes.md) are the latest: Go's is of the last code but for three small fixes, and the servers' are from before the last fixes. All figures below are older, and of Go functions.
+
+As shipped, idle nodes hold the image. On 32 rented machines the on-sale and the burst then **lost nothing** in five runs each, with a p99 of
+about 17 and 22 ms. Five functions that go on sale together, with room for one image a node, still lose 12% for the worst of them on a busy machine (21% in the worst run), and a checkout
+that also writes to PostgreSQL loses 20% on one machine, at the same quota.
+
+The table is of 0.1, which had to copy the image during the spike, as happens now if it has been evicted. That case
+[is now mixed](#with-the-image-evicted): on separate machines a burst is met sooner, and lazy forks save nearly half of the loss when buyers want one show, but an on-sale on slow machines loses more.
+
+| Test bed | Load | forktree | Cold starts |
+|---|---|---|---|
+| 16 real nodes on one 32-core machine, modelled links | 800 to 18,000 requests/s in 3 s | **0 lost** (0.004%) | 16.1% (18.3%) |
+| the same | 16,000 requests/s at once, from two holders | capacity in 1.3 s (1.5 s) | |
+| 800 nodes, simulated | 40,000 to 900,000 requests/s in 3 s | **0 lost** (0) | 14.3% (15.5%) |
+| the same | 3,000 instances from two holders | ready in 1.05 s (1.10 s) | |
+| 320 rented machines, 4 to 8 cores | 16,000 to 360,000 requests/s in 3 s | **0.20% to 0.53% lost** | 16.5%, on another 320, in [a flawed run](performance-first-fleets.md#every-run) |
+| the same | 312,000 requests/s at once, from two holders | capacity in 6.8 and 7.4 s, a miss | |
+| 40 rented machines, most with 2 cores | 2,000 to 45,000 requests/s in 3 s | **0.05% to 0.23% lost** | 21.8%, on another 40 |
+| 100 rented machines, 4 to 6 cores, earlier commits | 5,000 to 112,500 requests/s in 3 s | **0.09% to 1.93% lost**, on two fleets | 17.5% and 18.5% |
+
+Slow machines show the limit of the idea: where a copy took over 2 s, an earlier 40 lost 3.3% to 4.3%. Cold starts
+are given their images free. It has not run on more than 320 machines: we asked for 800 three times, and could not get them.
+The simulator's small losses are off by about a point either way.
+This page and
+[performance-fleet.md](performance-fleet.md) have every policy, the worse runs and the misses. All were measured before [the latest fixes](../cost-of-fixes.md).

@@ -3,6 +3,7 @@ package docs
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -56,29 +57,68 @@ var (
 	notInSlug = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-func TestDocumentsNameRealTests(t *testing.T) {
-	var sources strings.Builder
-	for _, text := range files(t, "_test.go") {
-		sources.WriteString(text)
-	}
-	for name, text := range documents(t) {
-		for _, match := range testName.FindAllStringSubmatch(text, -1) {
-			if !strings.Contains(sources.String(), "\nfunc "+match[1]+"(") {
-				t.Errorf("%s names %s, which does not exist", name, match[1])
-			}
+const promises, knownIssues = "docs/promises.md", "docs/known-issues.md"
+
+// manual leaves out the journal, which is history, and may name what has since been deleted.
+func manual(t *testing.T) map[string]string {
+	all := documents(t)
+	maps.DeleteFunc(all, func(name, _ string) bool { return strings.HasPrefix(name, "journal/") })
+	return all
+}
+
+func TestPromisesNameRealTests(t *testing.T) {
+	sources := strings.Join(slices.Collect(maps.Values(files(t, "_test.go"))), "")
+	for _, match := range testName.FindAllStringSubmatch(documents(t)[promises], -1) {
+		if !strings.Contains(sources, "\nfunc "+match[1]+"(") {
+			t.Errorf("%s names %s, which does not exist", promises, match[1])
 		}
 	}
 }
 
 func TestEveryPromiseNamesATest(t *testing.T) {
-	all, numbered := documents(t), regexp.MustCompile(`^\d`)
-	for _, name := range []string{"docs/promises.md", "docs/threat-model.md"} {
-		if all[name] == "" {
-			t.Errorf("%s is missing", name)
+	sections := strings.Split(documents(t)[promises], "\n## ")[1:]
+	if len(sections) < 6 {
+		t.Errorf("%s has only %d sections", promises, len(sections))
+	}
+	for _, section := range sections {
+		if title, _, _ := strings.Cut(section, "\n"); !testName.MatchString(section) {
+			t.Errorf("promise %q names no test", title)
 		}
-		for section := range strings.SplitSeq(all[name], "\n## ") {
-			if title, _, _ := strings.Cut(section, "\n"); numbered.MatchString(title) && !testName.MatchString(section) {
-				t.Errorf("promise %q names no test", title)
+	}
+}
+
+func TestNamesOfTestsAndBugsStayOnTheirOwnPages(t *testing.T) {
+	bugID := regexp.MustCompile(`\bJ\d+\b`)
+	for name, text := range manual(t) {
+		if found := testName.FindString(text); found != "" && name != promises {
+			t.Errorf("%s names %s, which belongs in %s", name, found, promises)
+		}
+		if found := bugID.FindString(text); found != "" && name != knownIssues {
+			t.Errorf("%s names %s, which belongs in %s", name, found, knownIssues)
+		}
+	}
+}
+
+func TestReadmeIsShortAndLeadsToEveryPage(t *testing.T) {
+	all := manual(t)
+	if words := len(strings.Fields(all["README.md"])); words >= 900 {
+		t.Errorf("the README has %d words", words)
+	}
+	for name := range all {
+		if strings.HasPrefix(name, "docs/") && !strings.Contains(all["README.md"], "]("+name+")") {
+			t.Errorf("the README does not link to %s", name)
+		}
+	}
+}
+
+func TestCodeRefersToRealPages(t *testing.T) {
+	all, page := documents(t), regexp.MustCompile(`[ "(](?:\.\./)*(docs/[a-z-]+\.md)`)
+	for _, ending := range []string{".go", ".json", ".yaml", ".service"} {
+		for name, text := range files(t, ending) {
+			for _, match := range page.FindAllStringSubmatch(text, -1) {
+				if all[match[1]] == "" {
+					t.Errorf("%s refers to %s, which does not exist", name, match[1])
+				}
 			}
 		}
 	}
@@ -112,7 +152,7 @@ func TestLinksLeadSomewhere(t *testing.T) {
 
 var (
 	expectedFailure = regexp.MustCompile(`KnownBug\(\w+, "(\w+)"\)`)
-	knownIssue      = regexp.MustCompile(`(?m)^- \*\*([A-Z]\d+)\.\*\* .*(?:\n  .*)*`)
+	knownIssue      = regexp.MustCompile(`^\| (\w+) \| [^|]+ \| [^|]+ \|$`) // the id, the symptom and the remedy
 )
 
 func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
@@ -122,13 +162,19 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 			unlisted[match[1]] = true
 		}
 	}
-	for _, issue := range knownIssue.FindAllStringSubmatch(documents(t)["README.md"], -1) {
-		if !unlisted[issue[1]] || !testName.MatchString(issue[0]) {
-			t.Errorf("the known issue %s has no expected failure, does not name it, or is listed twice", issue[1])
+	_, table, found := strings.Cut(documents(t)[knownIssues], "|---|---|---|\n")
+	if !found {
+		t.Fatalf("%s has no table", knownIssues)
+	}
+	for row := range strings.Lines(table) {
+		issue := knownIssue.FindStringSubmatch(strings.TrimSpace(row))
+		if issue == nil || !unlisted[issue[1]] {
+			t.Errorf("this known issue has no expected failure, lacks a column, or is listed twice: %s", row)
+			continue
 		}
 		delete(unlisted, issue[1])
 	}
 	for id := range unlisted {
-		t.Errorf("%s is an expected failure, and not among the README's known issues", id)
+		t.Errorf("%s is an expected failure, and not in %s", id, knownIssues)
 	}
 }
