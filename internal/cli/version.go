@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// release is the newest heading of CHANGELOG.md. It is written here because the
+// release is the newest released version in CHANGELOG.md. It is written here because the
 // toolchain knows no version in a source archive, or in a clone without tags.
 const release = "0.2.0"
 

@@ -25,7 +25,7 @@ func TestReleaseIsTheChangelogsNewest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	newest := regexp.MustCompile(`(?m)^## (\d\S*)`).FindSubmatch(changelog)
+	newest := regexp.MustCompile(`(?m)^## (\d\S*)$`).FindSubmatch(changelog)
 	if newest == nil || string(newest[1]) != release {
 		t.Errorf("the program says %s, and the changelog's newest release is %q", release, newest)
 	}
