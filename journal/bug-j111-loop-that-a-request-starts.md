@@ -1,4 +1,4 @@
-# J111: an endless loop that a request starts holds each life (open in part)
+# J111: an endless loop that a request starts holds each life (closed)
 
 **How it showed.** A request starts a goroutine that ranges over a ticker for ever. Each life waited for its whole grace, and named the loop as cut off. No data is lost.
 
@@ -20,3 +20,6 @@ By reading, any call still waits for its time, so a reload or a flush hook that 
 
 **Why the rest stays.** No more code was tried. A janitor that drops old entries and a loop that moves old holds to another loop's queue both tick, look at the clock and take a lock, so to excuse the one would lose the other's work unseen.
 G17's fix stays, since a false count and a late end are better than a payment that is never captured.
+
+**Since replicas became the default.** Only open calls, running goroutines and flush hooks count as cut off. Such a loop still holds a stop for the grace, but instances no longer end every few thousand requests.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

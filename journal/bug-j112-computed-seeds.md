@@ -1,4 +1,4 @@
-# J112: a generator with a computed constant for a seed differed in each life (open in part)
+# J112: a generator with a computed constant for a seed differed in each life (closed for replicas)
 
 **How it showed.** A seat map's generator, seeded with a name's hash, gave other numbers in each life. Replicas of a server agree on them.
 
@@ -50,3 +50,6 @@ No set of altered answers proves that a seed depends on none, and repeated ticke
 
 **Given up,** after the third fix was built, run and broken. The rest is an argument. With one real start, a constant and a seed that is made of that start's answers look the same, and only the first may be kept.
 A refusal in place of the warning would also stop the second kind, whose clones are right as they are.
+
+**Since replicas became the default.** A replica's generators are left alone. A clone's are all renewed, by the contract, so one that must replay is seeded in `AfterClone`. The rehearsals are deleted.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

@@ -1,4 +1,4 @@
-# J191: a sleep until a sale's opening ends as a life begins (open in part)
+# J191: a sleep until a sale's opening ends as a life begins (closed)
 
 **How it shows.** An hourly loop asks a host, and then sleeps until a time twenty minutes ahead. A new life opened the sale at once.
 
@@ -28,3 +28,6 @@ call, the same timer and no look at the clock, and only the second may end early
 
 **Given up.** The two programs above look the same and need opposite treatment. The other choice was run too: with no such sleep cut short, the expected failure passed, and two lives served before they had reloaded
 (`TestPauseAsLongAsATimeoutIsCutShort`, `TestPauseAfterOtherLooksAtTheClockIsCutShort`). Looking for the length among the answer's numbers was only weighed: a host may give a pause's length too, and a price may equal one.
+
+**Since replicas became the default.** No sleep is cut short. It is right in replicas and in clones.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

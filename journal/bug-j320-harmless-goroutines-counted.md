@@ -1,4 +1,4 @@
-# J320: a goroutine that kept a total counted as cut off (open in part)
+# J320: a goroutine that kept a total counted as cut off (closed)
 
 **How it showed.** After the fix for [J60](bug-j60-batcher-with-no-timer.md), a goroutine that added up what requests sent it was named as cut off in each life, so its instance was replaced and not reborn.
 So was a worker that left a result unread in a channel of its own.
@@ -26,3 +26,6 @@ No code was tried for the program's own pointers. A WebAssembly module does not 
 which helps no code with an error path, and to give the goroutine its last value again until it calls, which would pass a batcher that keeps one entry for each key.
 
 **Second reading of that fix.** Only read, and its tests run. The search passes over just the three functions that the build adds, and their hooks make no call, so no batcher is hidden.
+
+**Since replicas became the default.** Only open calls, running goroutines and flush hooks count as cut off.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

@@ -1,4 +1,4 @@
-# J350: a cache that answers while it reloads fails one request in each life (open)
+# J350: a cache that answers while it reloads fails one request in each life (closed)
 
 **How it showed.** After a price had changed, 18 of 1,000 buyers of [G11](bug-g11-revalidating-cache.md)'s shop got 502. A server answers them all.
 
@@ -19,3 +19,6 @@ A second run repeats what the first left in memory, and a handler that queues an
 G11's fix stays: a 502 that says why is better than the deploy's price, which one buyer in ten got with no sign.
 
 **Wider for a time.** A fix for [J61](bug-j61-caches-that-answer-while-they-reload.md) held a reload open while its request computed. A tester found that five programs with no cache, whose start-up had only made the same read, then got this 502 or were slowed by seconds. That fix was undone.
+
+**Since replicas became the default.** The guard that failed the request is deleted. A replica has fresh data, and a clone answers with data that is at most `max_age` old, as in J61.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

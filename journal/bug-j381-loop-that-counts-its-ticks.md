@@ -1,4 +1,4 @@
-# J381: a loop that counts its ticks called early as a life ended (open in part)
+# J381: a loop that counts its ticks called early as a life ended (closed)
 
 **How it showed.** A background loop ticks each minute, and releases a hold on the fourth tick after it was taken. A life that ended at once made that call within 6 s. In the release before it was never made, and nothing was counted.
 
@@ -21,3 +21,6 @@ A loop that looks at the clock in the rounds that reach nobody, and tries no cal
 
 **Given up.** The two loops under "What is left" are one program, and need opposite treatment. The other choice was run too: with no early round for a loop whose tick lies beyond the grace, the expected failure passed,
 and three batchers of `TestEndingLifeEmptiesEveryLoopsQueue` each lost all of their 15 confirmed orders.
+
+**Since replicas became the default.** No timer fires early. A slow batcher now needs `OnFlush`. It is right in replicas and in clones.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

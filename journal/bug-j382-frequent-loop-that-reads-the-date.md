@@ -1,4 +1,4 @@
-# J382: a frequent loop that reads the date was refused as a daily job (open in part)
+# J382: a frequent loop that reads the date was refused as a daily job (closed)
 
 **How it showed.** Loops that report when `Unix()` has grown by 300, in every fifth minute, in one minute of the hour, or before noon were refused. The release before deployed all four.
 
@@ -20,3 +20,6 @@ While calls fail, a loop that reports all through opening hours makes the very c
 J62's fix stays, since a refusal that names its remedy is better than a job that runs in every life.
 
 **Second reading.** Run through robfig/cron and gocron, whose frequent reports pass by this rule, while a frequent job that posts on a new day is refused. The former expected failure keeps its loop and is stricter. Nothing was found.
+
+**Since replicas became the default.** The check for daily jobs is deleted. It is right in replicas and in clones.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

@@ -101,3 +101,6 @@ By reading, another lock of Go's own library, as in a `gob.Encoder`, is still no
 **Given up.** *A handler that never returns or spins, and live data beyond the budget:* the attempt to interrupt a spinning one was run and failed, as said above. The rest is an argument. A life with a large buffer and one with a leak look the same, as do a slow handler and a runaway,
 and a node that keeps its bounds must end the second of each pair. These restarts are logged. *State that nothing guards* (`TestTotalThatNothingGuardsOutlastsTheGarbage`, an expected failure): here a fix exists. Having every life collect was built and run, and it kept that total.
 It was not kept, since no function would then be reborn for its garbage (`TestAnInstanceRestsOnlyToBeReborn` failed) and all would pay the cost in the table above, for programs that have a data race on a server. One lock cures them.
+
+**Since replicas became the default.** Rebirth is gone: an instance always collects its garbage, keeps its memory, and grows to `memory_limit_mb`. Nothing follows values through channels any more, and a batch that nothing flushes ends with its instance, as on a server. What is left is a handler that has not returned `grace` after its `timeout`: its instance still ends (`TestBufferOutlastsARequestThatNeverReturns`, an expected failure), after `OnFlush`.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

@@ -1,4 +1,4 @@
-# J601: a cron library with only frequent jobs was refused (open in part)
+# J601: a cron library with only frequent jobs was refused (closed)
 
 **How it showed.** Checkouts that reload every 2 s through robfig/cron or gocron were refused. gocron had deployed before [J431](bug-j431-trial-that-never-rests.md)'s fix.
 
@@ -16,3 +16,6 @@ gocron steps through the rounds that it has missed, so by the trials a job of 2 
 
 **A job that is added later,** run with robfig/cron, is no bug. A reload added a daily job once its host named one. If the host did so before the deploy, that was refused.
 If it did so afterwards, a life from a day-old snapshot added the job and did not run it early, and ran one of `@every 1s` on time, as a server would. gocron was not run.
+
+**Since replicas became the default.** No library is refused for its name or its schedule. It is right in replicas and in clones.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

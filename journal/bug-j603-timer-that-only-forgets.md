@@ -1,4 +1,4 @@
-# J603: a request's timer that only forgets an entry counts as cut off (open)
+# J603: a request's timer that only forgets an entry counts as cut off (closed)
 
 **How it showed.** A handler set `time.AfterFunc` for ten minutes, to delete an entry from a map. Each life reported those timers as cut off. No order was lost.
 
@@ -9,3 +9,6 @@ The search of [J320](bug-j320-harmless-goroutines-counted.md) was tried, to excu
 It also cleared a timer that adds a buyer to a batch, who was then lost unseen, so it was taken out.
 
 **Test.** `TestTimerThatOnlyForgetsAnEntryIsNotCounted`, an expected failure.
+
+**Since replicas became the default.** A pending timer is logged, and not counted as cut off.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

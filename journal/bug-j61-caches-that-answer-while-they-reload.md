@@ -1,4 +1,4 @@
-# J61: more caches that answer while they reload gave the deploy's data (open in part)
+# J61: more caches that answer while they reload gave the deploy's data (closed for replicas)
 
 **How it showed.** [G11](bug-g11-revalidating-cache.md)'s check missed a cache that was filled by SQL, by a `POST` or by the sample, a request that had made a call before or made it in
 another goroutine, and every request after a reload that had failed.
@@ -77,3 +77,6 @@ What the fix had cured is open again: `TestRequestThatComputesPastTheFirstReload
 **Given up.** Each case that is left had a fix that was built and run, and that failed a harmless program or gave it old data; all but the tokens are told above. Taking every token for data cured both cases of `TestCacheThatLooksLikeATokenGivesNoOldData`,
 and failed the request of a program that only renews its login (`TestCallsBesideARequestThatReloadNoCacheFailNoRequest`). Comparing only the fields beside a token cured one case, and failed that program once its token came with an `issued_at`.
 By argument, a goroutine of the request that makes a read of its own while the reload ends looks like one that fetched the data itself.
+
+**Since replicas became the default.** A replica loads its own data. A clone's is at most `max_age` old, or fresh if `AfterClone` reloads it. The guard is deleted.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

@@ -1,4 +1,4 @@
-# J62: a daily job on a ticker ran again in every life (open in part)
+# J62: a daily job on a ticker ran again in every life (closed for replicas)
 
 **How it showed.** A loop that ticked each minute and called when the date had changed was deployed, and so was a daily ticker that settled payments. From the next day on each life ran the job.
 
@@ -78,3 +78,6 @@ A tester then ran that, and it is a case of [J382](bug-j382-frequent-loop-that-r
 **Given up.** Two attempts were built and run, and failed: matching paths in a life stopped four harmless loops, and refusing a job's tries beside other work lost that work (see the third fix).
 The rest is an argument. A job that posts where start-up did, or writes by `GET` or `SELECT`, makes the same calls as a reload, and one must be stopped while the other must not.
 Nothing was tried for a job in one minute of a loop whose period is no whole number of minutes. Finer steps would find it, but multiply a trial that has only 20 s.
+
+**Since replicas became the default.** A replica starts its own loop. In a clone an overdue timer fires, by the contract, unless the loop starts in `AfterClone`. The guard is deleted.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

@@ -1,4 +1,4 @@
-# J660: a daily job that exits on an error fails every start (open)
+# J660: a daily job that exits on an error fails every start (closed for replicas)
 
 **How it showed.** A daily loop asked what was due, posted it, and called `log.Fatal` if that failed. It deployed. A day later, with something due, its clone exited as it started. Before [J62](bug-j62-daily-job-on-a-ticker.md)'s second fix
 the clone started and ran the job. So this is a regression for a job that is safe to repeat.
@@ -14,3 +14,6 @@ would also send what was due a day before, without asking again. Two more were o
 But a reload that reports and exits before it stores makes the same calls, and then served the deploy's prices ([J710](bug-j710-reload-that-reports-first.md)) where its start had failed with advice. A wrong answer is the worse of the two.
 
 **Tests.** `TestDailyJobThatExitsOnAnErrorLetsALifeStart` is an expected failure. Its check of the error's advice was seen to fail. `TestDailyReloadThatExitsBeforeItStoresServesNoOldData` failed with that fix.
+
+**Since replicas became the default.** No call is withheld, so the job's write succeeds and the instance starts. A clone runs an overdue job, by the contract, unless the loop starts in `AfterClone`.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

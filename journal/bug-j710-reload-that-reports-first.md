@@ -1,4 +1,4 @@
-# J710: a daily reload that reports before it stores keeps old data (open)
+# J710: a daily reload that reports before it stores keeps old data (closed)
 
 **How it showed.** Found by the developer who worked on [J660](bug-j660-daily-job-that-exits.md). A daily loop read new prices, posted a report, and stored them only if that had worked. A day after the deploy, a new life served the deploy's prices.
 
@@ -13,3 +13,6 @@ J62's later fix guards batches and logins too, and so brings this to more progra
 
 **Given up,** after an attempt that failed. Answering the refused write with an empty 200 was built and run. It cured the expected failure. But a job that notes a refund as done once its post has succeeded then told a client so, with no post sent.
 That the reload and such a job make the same calls up to that write is an argument, from the two programs in `jobs_test.go`.
+
+**Since replicas became the default.** No call is withheld. It is right in replicas and in clones.
+[clone-contract-go](clone-contract-go.md) has the test that replaces those above.

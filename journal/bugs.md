@@ -155,8 +155,8 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J50](bug-j50-clones-have-nodes-groups.md): clones of a folder had their node's groups
 - [J51](bug-j51-guard-brings-bytes-back.md): a guard region on shared memory brought old bytes back
 - [J60](bug-j60-batcher-with-no-timer.md): a batcher with no timer lost its rest unseen (open in part)
-- [J61](bug-j61-caches-that-answer-while-they-reload.md): more caches that answer while they reload gave the deploy's data (open in part)
-- [J62](bug-j62-daily-job-on-a-ticker.md): a daily job on a ticker ran again in every life (open in part)
+- [J61](bug-j61-caches-that-answer-while-they-reload.md): more caches that answer while they reload gave the deploy's data (closed for replicas)
+- [J62](bug-j62-daily-job-on-a-ticker.md): a daily job on a ticker ran again in every life (closed for replicas)
 - [J70](bug-j70-ids-from-start-up.md): clones share an id from start-up that only buyers' requests use
 - [J71](bug-j71-generators-with-no-agent.md): generators with no agent repeat in clones (closed)
 - [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
@@ -164,8 +164,8 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release
 - [J102](bug-j102-receipt-forgotten.md): a node that was away for long did not notice that etcd was restored
 - [J110](bug-j110-loop-that-reloads-and-sends.md): a loop that reloads and sends lost its queue
-- [J111](bug-j111-loop-that-a-request-starts.md): an endless loop that a request starts holds each life (open in part)
-- [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (open in part)
+- [J111](bug-j111-loop-that-a-request-starts.md): an endless loop that a request starts holds each life
+- [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (closed for replicas)
 - [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
 - [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asked for no remainder ended early in a clone
 - [J121](bug-j121-evicted-page-lost.md): an unmap that fails lost pages that the kernel had evicted
@@ -181,7 +181,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J170](bug-j170-half-an-answer-to-a-post.md): half of Jetty's answer to a POST looked whole
 - [J180](bug-j180-demand-keeps-a-named-nodes-rights.md): demand kept the rights that a named node needed
 - [J190](bug-j190-daemon-after-many-orphans.md): a daemon that started after many orphans was missing in clones
-- [J191](bug-j191-sleep-until-a-time-cut-short.md): a sleep until a sale's opening ends as a life begins (open in part)
+- [J191](bug-j191-sleep-until-a-time-cut-short.md): a sleep until a sale's opening ends as a life begins
 - [J192](bug-j192-statements-of-later-loops.md): a reload's statements hid those of other loops
 - [J193](bug-j193-body-that-ends-in-a-request.md): a body that ended in `GET /path` was run as a request
 - [J194](bug-j194-server-that-states-no-lengths.md): a server that never states a length got 502 for a body with `HTTP/` in it
@@ -214,19 +214,19 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J310](bug-j310-last-bytes-were-dropped.md): what a server sent just before a close was lost in a short cut
 - [J311](bug-j311-clean-up-every-few-hours.md): a clean-up or a token's renewal every few hours was refused
 - [J312](bug-j312-usual-and-rare-calls-at-the-checkpoint.md): a busy poll was refused, and a reload beside a long poll was cut
-- [J320](bug-j320-harmless-goroutines-counted.md): a goroutine that kept a total counted as cut off (open in part)
+- [J320](bug-j320-harmless-goroutines-counted.md): a goroutine that kept a total counted as cut off
 - [J321](bug-j321-batch-that-waits-for-an-age.md): a batch that waits for an age was lost
 - [J330](bug-j330-voter-waits-for-downgraded-member.md): a lone voter waited for a member that had gone back to an older version
 - [J340](bug-j340-unsure-of-shared-memory.md): the pager is unsure in a third of the fuzzer's clones that share their memory (open)
 - [J341](bug-j341-semaphore-fails-the-deploy.md): a named semaphore, or a large temporary file, failed the deploy
 - [J342](bug-j342-name-that-is-not-utf8.md): a file whose name is not UTF-8 failed the deploy
-- [J350](bug-j350-one-failed-request-in-each-life.md): a cache that answers while it reloads fails one request in each life (open)
+- [J350](bug-j350-one-failed-request-in-each-life.md): a cache that answers while it reloads fails one request in each life
 - [J370](bug-j370-copy-held-up-by-a-slow-parent.md): a crawling peer, or one gap in a source's supply, held a copy up
 - [J371](bug-j371-standby-did-the-fault-tests-work.md): standby did the work that some fault tests were to show
 - [J372](bug-j372-planner-that-cannot-catch-up.md): a planner that could not catch up held its site to the old release
 - [J380](bug-j380-deploy-drops-claimed-work.md): a deploy dropped work that a loop had claimed
-- [J381](bug-j381-loop-that-counts-its-ticks.md): a loop that counts its ticks called early as a life ended (open in part)
-- [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date was refused as a daily job (open in part)
+- [J381](bug-j381-loop-that-counts-its-ticks.md): a loop that counts its ticks called early as a life ended
+- [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date was refused as a daily job
 - [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price
 - [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours
 - [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (closed)
@@ -262,9 +262,9 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J570](bug-j570-busy-workers-were-refused.md): busy workers that pause together were refused
 - [J580](bug-j580-a-module-that-older-nodes-cannot-run.md): a deploy succeeded though older nodes could not run its module
 - [J600](bug-j600-limits-of-a-transport.md): a transport's TLS limits and times to connect were passed over
-- [J601](bug-j601-cron-with-frequent-jobs.md): a cron library with only frequent jobs was refused (open in part)
+- [J601](bug-j601-cron-with-frequent-jobs.md): a cron library with only frequent jobs was refused
 - [J602](bug-j602-forgotten-context.md): a context that was never cancelled counted as cut off
-- [J603](bug-j603-timer-that-only-forgets.md): a request's timer that only forgets an entry counts as cut off (open)
+- [J603](bug-j603-timer-that-only-forgets.md): a request's timer that only forgets an entry counts as cut off
 - [J604](bug-j604-two-false-warnings.md): false warnings for a push to Prometheus, and for ksuid
 - [J610](bug-j610-copy-collected-while-it-is-sent.md): a deploy's own copy was collected while it was being sent
 - [J620](bug-j620-rubys-redis-excused-too-much.md): Ruby's Redis client excused connections that fail in a clone
@@ -276,13 +276,13 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J632](bug-j632-scheduler-that-only-logs.md): a scheduler whose jobs only log is refused
 - [J633](bug-j633-statement-name-taken-for-an-owner.md): the name of asyncpg's prepared statement was taken for an owner's id
 - [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused
-- [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open)
+- [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (closed for replicas)
 - [J670](bug-j670-fenced-after-its-cut-healed.md): a node was powered off after its cut had healed
 - [J671](bug-j671-call-lost-on-a-spare-connection.md): a command's call was lost on a spare connection
 - [J680](bug-j680-redis-py-excused-other-hosts.md): redis-py excused connections to other hosts
 - [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
-- [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
+- [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data
 - [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up fails in clones
 - [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
 - [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end

@@ -202,7 +202,7 @@ func (c clerk) checkRollbacks() {
 		says   string
 	}{
 		{"rollback", 200, ""}, {"outside", 200, ""}, {"ignore-failure", 500, "rollback"},
-		{"wear", 200, ""}, {"panic", 502, "instance_failed"}, {"hang", 504, "function_timeout"},
+		{"retire", 200, ""}, {"panic", 502, "instance_failed"}, {"hang", 504, "function_timeout"},
 	} {
 		// Only for the last of these may the server's own timer be the quicker.
 		if log, err := os.ReadFile(filepath.Join(c.db.dir, "db/log")); err != nil || strings.Contains(string(log), "idle-in-transaction") {

@@ -35,10 +35,10 @@ func TestDeploysTrialsTakeNoRightAndServeNoBuyer(t *testing.T) {
 	}()
 	answered := map[string]bool{}
 	for len(deployed) == 0 || len(answered) == 0 {
-		response, life := clustertest.Get(t, node.GatewayURL()+"/function/echo/life")
+		response, self := clustertest.Get(t, node.GatewayURL()+"/function/echo/self")
 		if instance := response.Header.Get("Forktree-Instance"); instance != "" {
-			if answered[response.Header.Get("Forktree-Snapshot")] = true; !strings.HasPrefix(string(life), instance+"/") || strings.Contains(instance, "trial") {
-				t.Errorf("instance %s answered as %s", instance, life)
+			if answered[response.Header.Get("Forktree-Snapshot")] = true; !strings.HasPrefix(string(self), instance+"/") || strings.Contains(instance, "trial") {
+				t.Errorf("instance %s answered as %s", instance, self)
 			}
 		}
 		time.Sleep(2 * time.Millisecond)

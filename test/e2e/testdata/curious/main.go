@@ -25,7 +25,6 @@ var (
 	// kept is a transaction from the warm-up, or from an earlier request.
 	kept     *sql.Tx
 	keptConn *sql.Conn // from the warm-up
-	garbage  []byte
 )
 
 func askEarly() {
@@ -110,6 +109,9 @@ func answer(path, q, then string) (any, error) {
 	return nil, errors.New("no such trick")
 }
 
+//go:wasmimport forktree retire
+func retire()
+
 // insert writes a row in a transaction, and then does as it is told.
 func insert(note, then string) (any, error) {
 	tx, err := db.Begin()
@@ -123,8 +125,8 @@ func insert(note, then string) (any, error) {
 	case "keep":
 		kept = tx
 		return "", nil
-	case "wear":
-		garbage = []byte(strings.Repeat("x", 32<<20))
+	case "retire": // the instance ends in good order
+		retire()
 		return "", nil
 	case "panic":
 		go func() { panic("as asked") }() // one in a handler would not end the instance
