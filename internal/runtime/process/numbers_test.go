@@ -165,7 +165,7 @@ func TestRubysRandAndItsOpenSSLAreRenewed(t *testing.T) {
 		if err != nil || warnings != "" {
 			t.Fatalf("with %s the deploy ended with %v, and warned %q", id, err, warnings)
 		}
-		if ask(t, s.clone(s.whole()), fn.SampleRequest()) == ask(t, s.clone(s.whole()), fn.SampleRequest()) {
+		if first := ask(t, s.clone(s.whole()), fn.SampleRequest()); first == ask(t, s.clone(s.whole()), fn.SampleRequest()) {
 			t.Errorf("%s is the same in two clones", id)
 		}
 	}
