@@ -1,13 +1,14 @@
 # Building needs only Go and a C compiler. Tests skip what else they lack; .ci/run lists it.
 
 BUF      := github.com/bufbuild/buf/cmd/buf@v1.75.0
+LINTER   := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 SCENARIO ?= scenarios/onsale-16.yaml
 
 # Many tests start whole clusters, so packages get four cores each.
 TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
 TEST_FLAGS ?=
 
-.PHONY: build test test-long lint demo bench generate generate-agents clean
+.PHONY: build test test-long lint lint-new demo bench generate generate-agents clean
 
 build:
 	go build -o bin/forktree ./cmd/forktree
@@ -33,6 +34,11 @@ lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
+	GOOS=wasip1 GOARCH=wasm go vet ./sdk/...
+
+# Runs staticcheck on what is new; see .golangci.yaml. It needs the repository's history.
+lint-new:
+	go run $(LINTER) run ./...
 
 demo: build
 	bin/forktree demo
