@@ -6,9 +6,11 @@ and the test bed that its page names; [docs/performance.md](../docs/performance.
 
 ## The design
 
-Read these first, in this order.
+Read these first, in this order. A decision that no longer holds is marked as superseded.
 
 - [replicas-by-default](replicas-by-default.md): why cloning must be asked for, and why the guessing went
+- [replicas](replicas.md): a server that starts itself, inside the same wall as a clone
+- [clone-contract-go](clone-contract-go.md), [clone-contract-servers](clone-contract-servers.md) and [clone-contract-generators](clone-contract-generators.md): the contract for clones, and what became of each known issue
 - [renewal](renewal.md): replacing a snapshot before it is `max_age` old
 - [runtime](runtime.md): WebAssembly on wasmtime, one process for each instance
 - [tree](tree.md): the shape of the fork tree, so that no link carries an image twice or waits for a whole one
@@ -19,8 +21,9 @@ Read these first, in this order.
 - [standby](standby.md): which images idle memory holds, and how they get there
 - [prediction](prediction.md): heat as a prediction from measured speeds, and each rule taken out in turn; before it, [a weighted score](heat.md)
 - [routing](routing.md): where a request goes when its own node is full
-- [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by [replicas-by-default](replicas-by-default.md): loops are no longer judged, and no timer fires early
-- [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded**: every instance now collects, and keeps its memory
+- [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by clone-contract-go: loops are no longer judged, and no timer fires early
+- [old-generation](old-generation.md): every Go instance collects garbage, and a clone leaves the snapshot's heap alone
+- [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded** by old-generation
 - [chunks](chunks.md): their size, codec, hash and proofs
 
 ## Keeping the promises
@@ -72,10 +75,10 @@ Read these first, in this order.
 - [fast-clones](fast-clones.md): a server's clones share memory, and are warm, with no tuning
 - [restored-state](restored-state.md): what CRIU needs, what it loses, and what a clone could hide
 - [server-connections](server-connections.md): one connection for each request, and a relay that does not answer for the host
-- [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends. **Partly superseded**: the node no longer reads calls to tell whether a reload failed
+- [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends. **Partly superseded** by clone-contract-servers: the node no longer reads calls to tell whether a reload failed
 - [file-identity](file-identity.md): device numbers, locks, links and listings in a clone
 - [images](images.md): a container image's files inside its snapshot
-- [random-numbers](random-numbers.md): clones of a server draw their own, with no hook. **Partly superseded**: seeds are no longer compared, and other runtimes are refused
+- [random-numbers](random-numbers.md): clones of a server draw their own, with no hook. **Partly superseded** by clone-contract-generators: seeds are no longer compared, and other runtimes are refused
 - [hooks-and-workers](hooks-and-workers.md): a hook reaches every process that answers requests
 - [examples-in-the-program](examples-in-the-program.md): the commands work away from the repository
 - [pools](pools.md): database connections belong to the node

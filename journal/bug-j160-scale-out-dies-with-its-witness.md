@@ -1,4 +1,4 @@
-# J160: an automatic scale-out has no result if all who knew of it die (open)
+# J160: an automatic scale-out has no result if all who knew of it die (now an assumption)
 
 **How it showed.** With toy nodes, a site's only node and [its witness](bug-i13-scale-out-without-an-outcome.md) were killed while a scale-out was open. The third node reported nothing.
 
@@ -19,3 +19,6 @@ that merely restarted would report as failed what its successor had ended as rea
 **Second reading.** Ran 270 drawn kills, pauses and cuts on toy fleets of six sites, and no scale-out was left with no result. One more cost was found: a witness whose site is cut off for the whole wait reports a failure beside the true result, as one could before, and now any of three may. It cannot tell that cut from the death of all the others, and its report says that it heard of no result.
 
 **Third reading.** Only read. A report within 30 s needs a living node that knew of the scale-out, and a cluster whose only site has died has none. No fix was found.
+
+**Now an assumption.** Since it has no fix, it left the known issues, and is stated with [its promise](../docs/promises.md#4-every-scale-out-request-ends-as-ready-instances-or-a-reported-failure-within-30-seconds), with what an operator should do.
+In place of the expected failure, `TestSurvivorLeadsAndInventsNoResultIfAllWhoKnewOfAScaleOutDie` has the same deaths, and checks what does hold: the survivor leads, and reports no result that it cannot know.

@@ -1,4 +1,4 @@
-# J743: a restart or a reset frees a place that the host still counts (open)
+# J743: a restart or a reset frees a place that the host still counts (now an assumption)
 
 **Seen.** Found by a tester of the clients and connectors, who read it in the code beside [J740](bug-j740-permit-freed-with-its-instance.md). A node that starts again returns all its permits, though a database may still be running
 statements on the old connections. Each restart can so exceed the limit by that node's part, until they end. A server's reset does the same for one connection, unless the host is PostgreSQL.
@@ -20,3 +20,6 @@ Against MariaDB, a reset freed the place after 1 ms with the statement still run
 The cost is [J740](bug-j740-permit-freed-with-its-instance.md)'s: new connections are refused while the database holds the old ones. Nothing more was tried for the restart.
 
 **A tester's try of that.** On real nodes a server reset 12 connections with statements running. Under a limit of 5 MariaDB saw 5, where it had seen 12. Direct TLS was not run.
+
+**Now an assumption.** Since it has no fix, it left the known issues, and is stated with [its promise](../docs/promises.md#connections-a-hosts-limit-holds-for-the-whole-cluster), with what an operator should do.
+In place of the expected failure, `TestRestartedNodeKeepsItsNewConnectionsWithinTheLimit` has the same restart, and checks what does hold: the node gets its permit back, and refuses a second new connection.

@@ -149,7 +149,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J4](bug-j4-example-script-deletes-folder.md): the box office's script deleted a folder that it had not made
 - [J5](bug-j5-soak-passed-without-recovering.md): a soak that hardly recovered exited with 0
 - [J6](bug-j6-closed-conn-of-a-wrapped-driver.md): under a wrapper of the driver, a closed Conn kept its session
-- [J7](bug-j7-a-node-that-only-buyers-reach.md): a node that only its buyers reach is fenced while it sells (open)
+- [J7](bug-j7-a-node-that-only-buyers-reach.md): a node that only its buyers reach is fenced while it sells (now an assumption)
 - [J8](bug-j8-seed-from-the-process-id.md): a generator seeded with the process id repeated in every life
 - [J9](bug-j9-warning-changed-by-chance.md): the warning of ids made of the time changed by chance
 - [J50](bug-j50-clones-have-nodes-groups.md): clones of a folder had their node's groups
@@ -176,7 +176,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J142](bug-j142-daily-job-of-a-server.md): a Go server's daily loop, or a sleep until midnight, ran again in every clone
 - [J150](bug-j150-host-that-is-cut-off.md): places were given away while a host that was cut off still counted them
 - [J151](bug-j151-older-snapshots.md): an older snapshot keeps some of its release's faults (open)
-- [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if all who knew of it die (open)
+- [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if all who knew of it die (now an assumption)
 - [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open)
 - [J170](bug-j170-half-an-answer-to-a-post.md): half of Jetty's answer to a POST looked whole
 - [J180](bug-j180-demand-keeps-a-named-nodes-rights.md): demand kept the rights that a named node needed
@@ -287,7 +287,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
 - [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
 - [J742](bug-j742-keep-alive-answered-by-the-node.md): the node answered a server's keep-alive for a dead host
-- [J743](bug-j743-restart-forgets-held-connections.md): a restart or a reset frees a place that the host still counts (open)
+- [J743](bug-j743-restart-forgets-held-connections.md): a restart or a reset frees a place that the host still counts (now an assumption)
 - [J750](bug-j750-settings-for-connections-dropped.md): a call was sent again, and an old host was kept, against its transport's settings
 - [J751](bug-j751-lifetime-of-a-session.md): orders went to the old database, since lifetimes of connections were ignored
 - [J752](bug-j752-http2-with-forbidden-suites.md): a transport with its own cipher suites failed against an HTTP/2 host
