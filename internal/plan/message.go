@@ -245,6 +245,8 @@ type SiteSummary struct {
 	Lasting, Kept int `cbor:",omitempty"`
 	// Starting are the instances that nodes have been asked for or have begun, and that are not ready.
 	Starting int `cbor:",omitempty"`
+	// Departing are the rights in use on nodes that drain, which cannot serve their instances' successors.
+	Departing int `cbor:",omitempty"`
 	// Successors are the rights that it needs beyond Ready, to start slow instances before it ends those that they replace.
 	Successors int `cbor:",omitempty"`
 	Free       int `cbor:",omitempty"` // lanes

@@ -77,6 +77,7 @@ func (d *deployment) setSource(from forkSource) {
 	if d.Policy.Cold && d.now >= d.zero && !d.cold {
 		d.cold, d.sizer.CostlyForks = true, true
 		d.sizer.ExpectStarts(d.fn.ColdStart)
+		d.takeover.StartTime = d.fn.ColdStart
 	}
 	d.reconcile()
 }

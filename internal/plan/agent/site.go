@@ -122,7 +122,9 @@ func (p *planner) step(now time.Duration) {
 	}
 	p.ran(now, period)
 
-	in := site.Input{View: p.view(now), Since: p.since, Draining: p.draining, Doubtful: now < p.doubtUntil, Summarize: warm && now+tuning.MinGap >= p.reporting.due}
+	// A planner that goes idle reports first. The lead expects it sooner than its next step, and would give the site up.
+	reports := warm && (now+tuning.MinGap >= p.reporting.due || period > p.reporting.due-p.reporting.last && p.reporting.last > 0)
+	in := site.Input{View: p.view(now), Since: p.since, Draining: p.draining, Doubtful: now < p.doubtUntil, Summarize: reports}
 	for _, n := range live {
 		in.Nodes = append(in.Nodes, &n.Node)
 	}

@@ -108,6 +108,7 @@ func (c *census) account(s *counted) quota.Account {
 	if c.policy.Automatic() && (s.Useful > 0 || c.imports[s.name] != nil) {
 		a.Needed = min(s.Room, max(a.Needed, s.Want, int(math.Ceil(s.load/tuning.Utilization))))
 	}
+	a.Needed += s.Departing
 	return a
 }
 
@@ -161,6 +162,9 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 func (c *census) most(s *counted, hold plan.Hold, destroying bool) int {
 	if s.Users > 1 || s.LargestRoom < c.fn.Quota {
 		return 0
+	}
+	if !destroying && (s.Departing > 0 || s.Successors > 0 && s.Ready+s.Successors >= c.fn.Quota) {
+		return 0 // an instance and its successor need the rights
 	}
 	most := c.fn.AllButOne(hold, destroying)
 	relieves := func(other *counted) bool {

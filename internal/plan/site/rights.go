@@ -55,7 +55,8 @@ func (s *survey) moveRights() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
-		a.Needed = max(a.Needed, s.forSuccessor(n))
+		a.First = s.forSuccessor(n)
+		a.Needed = max(a.Needed, a.First)
 		n.recall = s.recalled && mayRecall
 		switch {
 		case short && s.brisk(n):

@@ -14,6 +14,9 @@ func (s *survey) most(n *surveyed, destroying bool) int {
 	if n.room < s.fn.Quota {
 		return 0 // rights beyond a node's room are moved on anyway
 	}
+	if s.forSuccessor(n) >= s.fn.Quota && !destroying {
+		return 0 // or the function would surely stop for as long as a start takes
+	}
 	most := s.fn.AllButOne(s.hold, destroying)
 	relieves := func(other *surveyed) bool {
 		return other != n && other.usesRights() && (other.fast() || n.Live <= most)

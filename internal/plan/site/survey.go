@@ -238,6 +238,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
 		sum.Leaving += n.Leaving
 		sum.Starting += n.starting()
+		sum.Departing += max(0, min(n.Live, n.Rights)-n.room)
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Outgoing += min(ready, n.Outgoing)
