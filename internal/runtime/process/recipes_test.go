@@ -106,14 +106,16 @@ def price():
 		"SQLAlchemy closed in the hook": inPython("python3-sqlalchemy",
 			alchemy+`engine = sqlalchemy.create_engine(os.environ["DATABASE"]); route("/close", lambda _: engine.dispose())`,
 			closesInItsHook),
-		"Django with its health checks": inPython("python3-django", `import concurrent.futures, django.conf, django.core.signals, django.db
+		"Django with CONN_MAX_AGE 0": inPython("python3-django", `import concurrent.futures, django.conf, django.core.signals, django.db
 django.conf.settings.configure(DATABASES={"default": dict(ENGINE="django.db.backends.postgresql", HOST="localhost", NAME="postgres",
-    PORT=os.environ["DATABASE"].split(":")[2].split("/")[0], USER="shop", CONN_MAX_AGE=600, CONN_HEALTH_CHECKS=True)})
+    PORT=os.environ["DATABASE"].split(":")[2].split("/")[0], USER="shop", CONN_MAX_AGE=0)})
 def view():
     django.core.signals.request_started.send(None)
-    with django.db.connection.cursor() as cursor: return cursor.execute("select 70") or cursor.fetchone()[0]
+    with django.db.connection.cursor() as cursor: cents = cursor.execute("select 70") or cursor.fetchone()[0]
+    django.core.signals.request_finished.send(None)
+    return cents
 worker = concurrent.futures.ThreadPoolExecutor(1)
-price = lambda: worker.submit(view).result()`, checked),
+price = lambda: worker.submit(view).result()`, func(*manifest.Function) {}),
 		"pgxpool":      inGo(`db, _ := pgxpool.New(ctx, url)`, `db.QueryRow(ctx, "select 70")`),
 		"database/sql": inGo(`db, _ := sql.Open("pgx", url)`, `db.QueryRow("select 70")`),
 		"HikariCP": func(t *testing.T) {

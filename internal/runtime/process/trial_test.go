@@ -56,8 +56,8 @@ threading.Thread(target=tick, args=[time.monotonic()]).start()`},
 		"a file that requests write": {warning: "/tmp/sold", code: `
 Handler.do_GET = lambda self: (self.headers["Forktree-Sample"] and open("/tmp/sold", "w").close(), Handler.do_POST(self))`},
 		"ids that repeat": {refusal: "repeating_ids", code: `
-import random; ids = random.Random("a constant")
-Handler.do_GET = lambda self: self.wfile.write(b"HTTP/1.1 200 OK\r\nSet-Cookie: sid=%032x\r\nContent-Length: 0\r\n\r\n" % ids.getrandbits(128))`},
+import random; ids = iter([random.getrandbits(128) for _ in range(10000)])
+Handler.do_GET = lambda self: self.wfile.write(b"HTTP/1.1 200 OK\r\nSet-Cookie: sid=%032x\r\nContent-Length: 0\r\n\r\n" % next(ids))`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
