@@ -46,7 +46,7 @@ Freezing again after that was not built: such a clone shares little any more.
 
 ## Measured
 
-One 32-core VM, **busy with other work** (load average 45 to 106), so times are about twice a quiet machine's and the worst requests are mostly waits for a core. The 600 MB checkout with no service time,
+One 32-core VM, **busy with other work** (load average 45 to 106), so times are about twice the prototype's and the worst requests are mostly waits for a core. The 600 MB checkout with no service time,
 uniform keys, one request at a time. The three kinds ran alternately, three times. A clone got 30,000 requests, which is eight cycles, and a replica 200,000.
 
 | | CPU for each request, µs | p99, ms | p99.9, ms | Worst, ms | Most private memory, MB |

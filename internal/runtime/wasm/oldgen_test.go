@@ -354,6 +354,12 @@ func TestCloneWithLittleLiveDataKeepsToItsBudget(t *testing.T) {
 		}
 		eventually(t, "it has given back what one request needed", isWithin)
 	}
+	command(t, clone, "block", 100)
+	command(t, clone, "collect")
+	if _, err := tryCommands(clone, "block 0", "hurry", "garbage 200 1000"); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "it has given back what it kept for a while", isWithin)
 	wantFrozen(t, clone, true)
 }
 

@@ -144,7 +144,8 @@ func (t *Timer) Place() (place uint64) {
 // other use of this package's timers.
 func Check() error {
 	if !schedulerIsAsMirrored() || !timersAreAsMirrored() {
-		return errors.New("this release of the forktree SDK does not work with " + runtime.Version() + "; upgrade the SDK, or build with the Go that its go.mod names")
+		return errors.New("this release of the forktree SDK does not work with " + runtime.Version() +
+			"; upgrade the SDK, or build with the Go that its go.mod names")
 	}
 	findDeadlines()
 	return nil

@@ -59,7 +59,8 @@ func Find(ctx context.Context, dir string) (Toolchain, error) {
 }
 
 func advice() string {
-	return "set GOTOOLCHAIN=" + Versions[len(Versions)-1] + ", which Go then downloads, and ask for no later Go in go.mod; or upgrade forktree"
+	newest := Versions[len(Versions)-1]
+	return "set GOTOOLCHAIN=" + newest + ", which Go then downloads, and ask for no later Go in go.mod; or upgrade forktree"
 }
 
 // Build returns a "go build" command for WebAssembly with the changes, whose files it puts in the folder scratch.

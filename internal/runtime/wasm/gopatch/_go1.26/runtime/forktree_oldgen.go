@@ -68,7 +68,7 @@ func adoptHeap() {
 		return
 	}
 	freezeThen(func() {
-		pacing.isClone = true
+		pacing.isClone, pacing.clonedAt = true, nanotime()
 		if !wasWritten(uintptr(unsafe.Pointer(&pacing.isClone)), 1) { // the mapping is not private
 			return
 		}

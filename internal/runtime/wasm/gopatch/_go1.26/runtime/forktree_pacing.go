@@ -19,7 +19,8 @@ var pacing struct {
 		limit  uint64 // the size that garbage must not push linear memory past
 		budget uint64 // the private memory that a clone should keep to
 	}
-	isClone bool
+	isClone  bool
+	clonedAt int64 // by nanotime
 
 	allocatedAtTidy uint64 // gcController.totalAlloc when collectIdly last began a cycle
 	liveAtTidy      uint64 // what that cycle found
@@ -173,12 +174,14 @@ func isTidyDue() bool {
 // a quiet server. The clock is a call to the host, so it is seldom read.
 func isStale() bool {
 	const lookEvery = 64 << 10
-	if oldGen.end != 0 {
+	if oldGen.end != 0 && !oldGen.adopted { // a cycle would thaw it
 		pacing.isStale = false
 		return false
 	}
 	if allocated := gcController.totalAlloc.Load(); allocated-pacing.allocatedAtLook > lookEvery {
-		pacing.allocatedAtLook, pacing.isStale = allocated, gcTrigger{kind: gcTriggerTime, now: nanotime()}.test()
+		now := nanotime()
+		pacing.allocatedAtLook = allocated
+		pacing.isStale = now-pacing.clonedAt > forcegcperiod && gcTrigger{kind: gcTriggerTime, now: now}.test()
 	}
 	return pacing.isStale
 }
