@@ -88,7 +88,7 @@ func nextImage(t *testing.T) v1.Image {
 
 func expressImage(t *testing.T) v1.Image {
 	return newImage(t, v1.Config{
-		Entrypoint: []string{"/bin/sh", "-c"}, Cmd: []string{"node server.js"}, WorkingDir: "/srv/shop", User: "1000", ExposedPorts: exposing(3000),
+		Entrypoint: []string{"/bin/sh", "-c"}, Cmd: []string{"node server.js"}, WorkingDir: "/srv/shop", User: "54321", ExposedPorts: exposing(3000),
 		Env: []string{"NODE_ENV=production", "PGUSER=shop", "PGDATABASE=postgres"},
 	}, packages(t, "nodejs", "dash"), folder(t, built(t, "express", "npm ci --prefer-offline"), "/srv/shop", 0))
 }
@@ -119,7 +119,7 @@ func TestUnmodifiedServersAreClonedFromImages(t *testing.T) {
 	testenv.Need(t, database.Installed(), database.Needs)
 	r := startRegistry(t)
 	links := &linkmodel.Spec{NodeMbit: 800} // so that a lazy clone starts well before its image is whole
-	u := newUser(t, local.Config{Sites: []int{4}, Links: links, Args: []string{fmt.Sprint("--room=", clones*len(servers))}}).loggedIn(r)
+	u := newUser(t, local.Config{Sites: []int{4}, Links: links, Args: []string{fmt.Sprint("--room=", (clones+1)*len(servers))}}).loggedIn(r)
 
 	const password = "only the secret has this"
 	port := freePort(t)
@@ -145,6 +145,12 @@ func TestUnmodifiedServersAreClonedFromImages(t *testing.T) {
 				instances := u.cloneInBothModes(t, name)
 				u.checkSessions(t, name, s, instances)
 				u.checkPrices(t, name, s, instances)
+
+				replicas := strings.NewReplacer("name: "+name, "name: "+name+"-replicas", "clone:", "clone: false #").Replace(string(text))
+				t.Log(u.run(t, "deploy", project(t, settings.Replace(replicas))))
+				if page, _, err := get(u.Gateways()[0] + "/function/" + name + "-replicas" + fmt.Sprintf(s.price, 3)); !strings.Contains(page, "price 21") {
+					t.Errorf("a replica answered %.500s (%v)", page, err)
+				}
 			})
 		})
 	}

@@ -73,7 +73,7 @@ func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifac
 	}
 	defer t.close()
 	p := platform{Format: format, Architecture: thisMachine().Architecture, Image: fn.Image != "", Package: rand.Text()}
-	if p.Replica, err = r.tryReplica(ctx, fn, t, progress); err != nil {
+	if err := r.tryReplica(ctx, fn, t, &p, progress); err != nil {
 		return contents, err
 	}
 	contents = snapshot.Contents{Runtime: manifest.RuntimeProcess, Code: sectionOf(code.Bytes())}
@@ -86,14 +86,13 @@ func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifac
 	return contents, err
 }
 
-// tryReplica shows that one can serve, and returns when it has ended.
-func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate, progress func(string)) (
-	cost runtime.StartCost, err error) {
+// tryReplica shows that one can serve, and notes in p what it needs and can do. It returns when the replica has ended.
+func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate, p *platform, progress func(string)) error {
 	t.container.announce(fn, progress)
 	in := r.newInstance("warm-up", fn)
 	l, err := in.launchReplica(ctx, t, jail.Files{})
 	if err != nil {
-		return cost, err
+		return err
 	}
 	defer in.letFinish()
 	late := fmt.Errorf("it had not finished after %v; choose a quicker sample, or raise warmup_timeout in the manifest", fn.WarmupTimeout)
@@ -116,12 +115,17 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), runtime.Warner(progress))
 	}
 	if err == nil {
-		cost, err = in.startCost(ctx, l)
+		load := workload{calls: len(fn.AllowHosts) > 0}
+		err = load.measureConcurrency(in)
+		p.Concurrency = load.concurrency
+	}
+	if err == nil || errors.Is(err, errManyZombies) { // which only cuts that measure short
+		p.Replica, err = in.startCost(ctx, l)
 	}
 	if err != nil {
-		return cost, in.postMortem("trying a replica", err)
+		return in.postMortem("trying a replica", err)
 	}
-	return cost, nil
+	return nil
 }
 
 // Start implements runtime.Runtime.

@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,7 +89,8 @@ func TestReplicasShareNothing(t *testing.T) {
 	inEachForm(t, before, func(t *testing.T, fn manifest.Function, artifact []byte) {
 		s := packaged(t, fn, artifact)
 		img := s.whole()
-		if fit := <-s.Fit(img.Manifest()); fit.Err != nil || !fit.ColdOnly || fit.Replica.Time <= 0 || fit.Replica.Bytes < 4<<20 {
+		if fit := <-s.Fit(img.Manifest()); fit.Err != nil || !fit.ColdOnly || fit.Replica.Time <= 0 || fit.Replica.Bytes < 4<<20 ||
+			fit.Concurrency < 1 {
 			t.Errorf("its fit is %+v", fit)
 		}
 		seen := map[string]map[string]bool{"drawn": {}, "socket.gethostname()": {}, "os.getpid()": {}}
@@ -144,6 +149,52 @@ Handler.do_POST = post`
 			expect(t, s.replica(img), "answer = steps", "[('start', True), ('/before', True, 0), ('/after', False, 64)]")
 		}
 	})
+}
+
+func TestReplicasHooksReachEveryWorker(t *testing.T) {
+	t.Parallel()
+	const work = `Handler.protocol_version = "HTTP/1.0"; work = http.server.HTTPServer(("127.0.0.1", 8080), Handler).serve_forever`
+	fn, artifact := unrulyFolder(t, countHooks+work+supervise)
+	fn.BeforeCheckpoint, fn.AfterClone = "/before", "/after"
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	var clients sync.WaitGroup
+	for range 4 {
+		clients.Go(func() {
+			for range 10 {
+				expect(t, in, `time.sleep(0.005); answer = hooks["/before"], hooks["/after"]`, "(1, 1)")
+			}
+		})
+	}
+	clients.Wait()
+}
+
+func TestReplicaReachesItsHostsWithinTheirLimits(t *testing.T) {
+	t.Parallel()
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "5000") }))
+	defer host.Close()
+	address := host.Listener.Addr().String()
+	fn, artifact := unrulyFolder(t, fmt.Sprintf(`import urllib.request; price = urllib.request.urlopen(%q).read().decode()`, host.URL))
+	fn.AllowHosts, fn.ConnectionLimits = []string{address}, map[string]int{address: 7}
+	permits := &permitLog{}
+	r := process.New(process.Config{Permits: permits})
+	defer r.Close()
+	s, _, err := tryPackage(t, r, fn, artifact)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s.replica(s.whole()), "answer = price", "5000")
+	if got := permits.limits.Load(); got != 2*7 {
+		t.Errorf("the trial and the replica asked for permits whose limits add up to %d", got)
+	}
+}
+
+// A permitLog grants every permit.
+type permitLog struct{ limits atomic.Int64 }
+
+func (p *permitLog) Acquire(_ context.Context, _ string, limit int) (func(), error) {
+	p.limits.Add(int64(limit))
+	return func() {}, nil
 }
 
 func TestReplicaGetsSIGTERMAndItsGrace(t *testing.T) {

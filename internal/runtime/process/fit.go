@@ -150,7 +150,7 @@ func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
 		return runtime.Fit{Err: err}
 	}
 	if p.coldOnly() {
-		return runtime.Fit{Err: p.canStart(), ColdOnly: true, Replica: p.Replica, CostlyForks: true}
+		return runtime.Fit{Err: p.canStart(), ColdOnly: true, Replica: p.Replica, Concurrency: p.Concurrency, CostlyForks: true}
 	}
 	return runtime.Fit{Err: r.canClone(p), Replica: p.Replica, CopyBytes: p.CopyBytes, Concurrency: p.Concurrency, CostlyForks: true}
 }
