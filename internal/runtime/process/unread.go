@@ -60,7 +60,7 @@ func (in *instance) readsOneRequest() bool {
 	holders, all := in.listeners().onPort, true
 	for pid := range holders {
 		argv := in.cell.CommandLine(pid)
-		if len(argv) == 0 { // it has ended, or a clone has yet to get that page
+		if len(argv) == 0 { // it has ended
 			return false
 		}
 		all = all && isPHPsOwnServer(argv)
