@@ -19,7 +19,7 @@ var errTouched = errors.New("CRIU touches memory that would be shared; set share
 // If the source is whole, the chunks that are hot are filled at once, which costs far
 // less than a fault for each. hot may be nil. The rest follows in the background.
 func (p *Pager) Guard(hot func(chunk int) bool) error {
-	err := p.registerShared()
+	err := cmp.Or(p.registerShared(), p.eachSpace((*space).clearMarks))
 	if err == nil && hot != nil && poll.Closed(p.source.Whole()) {
 		err = p.eachSpace(func(s *space, fd uffd.FD) error {
 			return s.do(fd, func() error { return s.fillAll(fd, s.ledger.extents.inChunks(hot)) })

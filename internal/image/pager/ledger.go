@@ -26,7 +26,19 @@ type ledger struct {
 	// unmapped just before.
 	contested Extents
 	immovable Extents // unsure pages that a call has been free to move
+
+	marks, settledMarks int       // how many the process has been given (see marks.go), and had when the ledger settled
+	freed               []freeing // since then; at most maxFreeings
 }
+
+// A freeing is a removal that came before every fork whose child has the mark.
+type freeing struct {
+	start, end uint64
+	mark       int
+}
+
+// maxFreeings bounds those that are kept. A child is in doubt of any further ones.
+const maxFreeings = 64
 
 // settle says that every change so far has been reported. It drops the extents that have really
 // been unmapped. Each has been as a whole or not at all, so survives is asked about its first page.
@@ -67,6 +79,7 @@ func (l *ledger) settle(survives func(page uint64, contested bool) (bool, error)
 		}
 	}
 	l.busy, l.forked, l.doubted, l.landed = false, false, nil, nil
+	l.settledMarks, l.freed = l.marks, nil
 	return nil
 }
 
@@ -76,9 +89,15 @@ func (l *ledger) doubt(start, end uint64) {
 
 // remove notes that pages read as zeros from now on.
 func (l *ledger) remove(start, end uint64) {
+	if len(l.freed) < maxFreeings && len(l.extents.Within(start, end)) > 0 {
+		l.freed = append(l.freed, freeing{start, end, l.marks + 1})
+	}
 	l.doubt(start, end)
 	l.forget(start, end)
 }
+
+// wantsMark reports whether something has been freed since the last mark.
+func (l *ledger) wantsMark() bool { return len(l.freed) > 0 && l.freed[len(l.freed)-1].mark > l.marks }
 
 // forget drops pages that will not be asked for.
 func (l *ledger) forget(start, end uint64) {
@@ -118,12 +137,17 @@ func (l *ledger) land(start, end, limit uint64) {
 	l.landed = Extents{{Start: start, End: max(end, limit), unsure: true}}.with(l.landed).with(Extents{{Start: start, End: end}})
 }
 
-// fork returns a child's extents. Events that are reported later need no such
+// fork returns the extents of a child that has at least so many marks. Events that are reported later need no such
 // doubt: pages are removed only once that has been reported, and where they were
 // unmapped the child has no mapping.
-func (l *ledger) fork() Extents {
+func (l *ledger) fork(marks int) Extents {
 	l.busy, l.forked = true, true
 	doubted := slices.Clone(l.doubted)
+	for _, f := range l.freed {
+		if f.mark <= marks {
+			doubted = doubted.Without(f.start, f.end)
+		}
+	}
 	for i := range doubted {
 		doubted[i].unsure, doubted[i].unmapped = true, false
 	}

@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 
@@ -43,11 +44,45 @@ func TestChildIsUnsureOnlyOfWhatWasFreedAroundItsFork(t *testing.T) {
 	l.remove(pages(10, 20))
 	l.settle(nil)
 	l.remove(pages(30, 40))
-	child := l.fork()
+	child := l.fork(0)
 	l.remove(pages(50, 60))
 	for page, want := range map[uint64]string{5: "snapshot", 15: "zeros", 35: "unsure", 55: "snapshot"} {
 		if got := holds(child, page); got != want {
 			t.Errorf("page %d is %s, want %s", page, got, want)
+		}
+	}
+}
+
+func TestChildIsSureOfWhatWasFreedBeforeItsLastMark(t *testing.T) {
+	l := newLedger()
+	for _, start := range []uint64{10, 30, 50} {
+		l.remove(pages(start, start+10))
+		if !l.wantsMark() {
+			t.Fatal("a removal gets no mark")
+		}
+		l.marks++
+	}
+	l.remove(pages(10, 20))
+	if l.wantsMark() {
+		t.Error("a removal of nothing gets a mark")
+	}
+	child := l.fork(2)
+	for page, want := range map[uint64]string{5: "snapshot", 15: "zeros", 35: "zeros", 55: "unsure"} {
+		if got := holds(child, page); got != want {
+			t.Errorf("page %d is %s, want %s", page, got, want)
+		}
+	}
+}
+
+func TestMarksAreNeverReadAsMoreThanTheyAre(t *testing.T) {
+	for settled := range 2 * markCodes {
+		for marks := settled; marks < settled+2*markCodes; marks++ {
+			if got := marksFrom(codeOf(marks), settled); got != settled+(marks-settled)%markCodes {
+				t.Fatalf("%d marks, %d of them settled, are read as %d", marks, settled, got)
+			}
+			if changed := bits.OnesCount(codeOf(marks) ^ codeOf(marks+1)); changed != 1 {
+				t.Fatalf("mark %d changes %d pages, which a fork could come between", marks+1, changed)
+			}
 		}
 	}
 }

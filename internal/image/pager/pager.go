@@ -58,6 +58,8 @@ type Layout struct {
 	PageTable string
 	// PID is its number in its own namespace. That of a child which it forks later is not known.
 	PID int
+	// Marks is the address of a mapping of MarkBytes that the process never uses, or 0. See marks.go.
+	Marks uint64
 }
 
 // A Pager serves one process tree.
@@ -117,12 +119,15 @@ func (p *Pager) Anchor() *os.File { return p.anchor }
 // Serve takes over a process's userfaultfd, which must report forks, remaps,
 // removals and unmaps. Registered pages outside the extents are zeros by right.
 // Even after an error the descriptor stays open until Close.
-func (p *Pager) Serve(fd int, layout Layout) error { return p.serve(fd, layout, true) }
+func (p *Pager) Serve(fd int, layout Layout) error { return p.serve(fd, layout, true, 0) }
 
-func (p *Pager) serve(fd int, layout Layout, pruned bool) error {
+func (p *Pager) serve(fd int, layout Layout, pruned bool, marks int) error {
 	unix.CloseOnExec(fd)
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor, as the anchoring then does
-	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, ledger: ledger{extents: layout.Extents}, pruned: pruned, attempts: map[uint32]attempt{}}
+	s := &space{
+		pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, pruned: pruned, marksAt: layout.Marks,
+		ledger: ledger{extents: layout.Extents, marks: marks, settledMarks: marks}, attempts: map[uint32]attempt{},
+	}
 	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -34,6 +34,7 @@ type space struct {
 
 	mu       sync.Mutex // guards the rest
 	ledger   ledger
+	marksAt  uint64             // 0 if it has no marks that can be trusted
 	attempts map[uint32]attempt // by thread
 	err      error              // why an event could not be noted, after which nothing is filled
 	pruned   bool               // the ledger has nothing where the process has no mapping
@@ -146,6 +147,7 @@ func (s *space) read(fd uffd.FD) (heard bool, err error) {
 		for m := range slices.Chunk(s.messages[:max(n, 0)], uffd.MessageBytes) {
 			err = errors.Join(err, s.note(m))
 		}
+		s.mark(fd)
 	}
 	return heard, err
 }
@@ -167,7 +169,8 @@ func (s *space) note(m uffd.Message) error {
 		s.ledger.land(to, to+max(length, grown.latest), to+grown.most)
 		return s.ledger.remap(from, to, length, grown.most)
 	case uffd.Fork:
-		return s.pager.serve(m.Child(), Layout{Extents: s.ledger.fork(), Anonymous: s.layout.Anonymous}, false)
+		marks, at := s.marksOfChild(uffd.FD(m.Child()))
+		return s.pager.serve(m.Child(), Layout{Extents: s.ledger.fork(marks), Anonymous: s.layout.Anonymous, Marks: at}, false, marks)
 	}
 	return nil
 }

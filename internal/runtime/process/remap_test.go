@@ -17,7 +17,6 @@ import (
 	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 var (
@@ -39,8 +38,6 @@ type remapping struct {
 	work        string
 	apart       bool // its blocks lie apart from what is always copied, so that they can be shared
 	mayBeUnsure float64
-	// judge, unless nil, also hears how many clones were killed in each mode.
-	judge func(unsure, clones int)
 }
 
 func TestThreadsThatReallocKeepTheirMemory(t *testing.T) {
@@ -57,20 +54,19 @@ func TestThreadsThatReallocAndFreeNeighboursKeepTheirMemory(t *testing.T) {
 const unsureAllowance = 0.25
 
 // A fork that races with the freeing of memory may leave the pager unsure of a
-// page. Here it does in about one clone in five; a pager that always gave up must not pass.
+// page. Here it does in about one clone in ten; a pager that always gave up must not pass.
 func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) {
 	remapping{work: "fuzz", mayBeUnsure: unsureAllowance}.run(t, allModes)
 }
 
-// No byte may be wrong here either. The allowance is the same quarter, but a shared page stays in doubt even once
-// it has been touched, and about one clone in three is killed. The test fails outright if that gets worse.
+// A shared page stays in doubt even once it has been touched, so more are at stake here.
 func TestFuzzedSharedMemoryMatchesItsModel(t *testing.T) {
-	bug := testenv.KnownBug(t, "J340")
-	remapping{work: "fuzz", apart: true, mayBeUnsure: 0.4, judge: func(unsure, clones int) {
-		if float64(unsure) > unsureAllowance*float64(clones) {
-			bug.Errorf("%d of %d clones were killed as unsure", unsure, clones)
-		}
-	}}.run(t, shareModes)
+	remapping{work: "fuzz", apart: true, mayBeUnsure: unsureAllowance}.run(t, shareModes)
+}
+
+// The kernel always has something to report here, so only the pager's marks can tell that the page was freed first.
+func TestChildIsSureOfAPageThatWasFreedBeforeItsFork(t *testing.T) {
+	remapping{work: "forks", apart: true, mayBeUnsure: 0.05}.run(t, []string{"full-shared"})
 }
 
 // run has each of many new clones of the remapper do its work once.
@@ -104,9 +100,6 @@ func (r remapping) run(t *testing.T, modes []string) {
 				}
 			}
 			t.Logf("%d clones, of which %d were killed because the pager was unsure", clones, unsure)
-			if r.judge != nil {
-				r.judge(unsure, clones)
-			}
 			// Three standard deviations of chance are allowed: 11 of 20, or 26.5% of 10,000.
 			if share := r.mayBeUnsure * float64(clones); float64(unsure) > share+3*math.Sqrt(share) {
 				t.Error("that is too many")

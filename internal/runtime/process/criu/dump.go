@@ -35,6 +35,7 @@ type Checkpoint struct {
 	Output  string         // the pipe that it printed to, as /proc names it
 	// The parts of a pager.Layout, for each process.
 	Extents, Anonymous map[int]pager.Extents
+	Marks              map[int]uint64
 	// CopyBytes is the memory that each clone may come to hold without writing to it.
 	CopyBytes int64
 	Files     []string       // regular files that are open or mapped
@@ -89,6 +90,7 @@ func blame(err error) error {
 func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
 	const work = "run/dump"
 	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}, Anonymous: map[int]pager.Extents{}, Holdings: map[int][]holding{}}
+	c.Marks = map[int]uint64{}
 	var err error
 	c.Output, err = os.Readlink(cell.Path(fmt.Sprint("/proc/1/fd/", warden.OutputFD)))
 	room, raiseErr := cell.RaiseMemoryLimit()
@@ -139,6 +141,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		}
 		if err == nil {
 			c.Anonymous[pid], err = s.anonymous(pid)
+		}
+		if err == nil {
+			c.Marks[pid], err = s.addMarks(pid)
 		}
 		if err == nil {
 			c.Holdings[pid], err = readHoldings(cell, pid, c.Extents[pid])

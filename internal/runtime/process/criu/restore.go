@@ -155,6 +155,7 @@ func (r *Restoration) receive(conn *net.UnixConn) error {
 			return fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
 		}
 		layout := pager.Layout{PID: int(pid), Extents: extents, Anonymous: r.Anonymous[int(pid)], PageTable: r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", pid))}
+		layout.Marks = r.Marks[int(pid)]
 		if err := r.Pager.Serve(uffd, layout); err != nil {
 			return err
 		}

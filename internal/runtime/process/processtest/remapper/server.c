@@ -4,6 +4,7 @@
 //	GET /fuzz/SEED     draws calls of mmap, mremap, munmap, madvise and fork
 //	GET /realloc/SEED  grows tables with realloc, as an ordinary program does
 //	GET /trade/SEED    grows some tables while other threads free their neighbours
+//	GET /forks/SEED    frees a page and forks, while other threads free memory without pause
 //
 // Each is for one use in a new clone, whose pages are still with the pager. As a clone is
 // restored, signals come from an idle child and from a timer.
@@ -263,6 +264,30 @@ static void *trade_tables(void *thread)
 	return NULL;
 }
 
+static atomic_int has_forked;
+
+static void *free_and_fork(void *thread)
+{
+	struct region *r = &regions[(uintptr_t)thread];
+	pthread_barrier_wait(&together);
+	while (thread && !has_forked)
+		madvise(r->at, page, MADV_DONTNEED);
+	if (thread)
+		return NULL;
+	usleep(5000);
+	madvise(r->at, page, MADV_DONTNEED);
+	expect_zeros(r, 0, 1);
+	usleep(200);
+	int child = fork();
+	if (child == 0) {
+		check(r, 0, r->pages);
+		_exit(0);
+	}
+	has_forked = 1;
+	waitpid(child, NULL, 0);
+	return NULL;
+}
+
 static void on_threads(void *(*work)(void *))
 {
 	pthread_t threads[THREADS];
@@ -335,6 +360,8 @@ int main(void)
 				on_threads(grow_tables);
 			if (sscanf(request, "GET /trade/%lu", &seed) == 1)
 				on_threads(trade_tables);
+			if (sscanf(request, "GET /forks/%lu", &seed) == 1)
+				on_threads(free_and_fork);
 			if (seed)
 				check_block();
 			const char *body = *verdict ? verdict : "ok";
