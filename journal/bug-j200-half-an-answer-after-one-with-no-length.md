@@ -1,4 +1,4 @@
-# J200: half an answer passed once another had had no length (open)
+# J200: half an answer passed once another had had no length
 
 **How it showed.** One handler ended its connection of its own accord. After that, half of another's answer was passed on, which had no chunks only because its request said `Connection: close`.
 
@@ -23,3 +23,11 @@ would need no header, but does not hold for a server that reads ahead.
 
 **Given up,** after both remaining choices were built and run. With such answers refused, the half answer was stopped, and so was PHP's whole one (`TestPHPsFirstAnswerMayBeToABodyThatLooksLikeHTTP` failed).
 With no `Connection: close` for a server that has ended every connection, both of those tests were right, but the third server above ran a `GET /refund` that was hidden in a body. That is worse than the bug.
+
+**Closed.** The argument above assumes that all we know of a server is what it has sent. But the node can see which program holds the port. PHP's own server reads one request from a connection, with all of its body, so it needs no
+`Connection: close`, and then nothing that we said has changed its answer. It is known by its command line (`php -S`). Every other server gets the header, and its HTTP/1.1 answer with no length gives 502, whatever its habits so far.
+
+Response headers were the other way to know PHP. `X-Powered-By` can be turned off, and also comes from PHP behind any other server.
+
+The cost is J194 again for a server like PHP's that is not PHP's. We know of none, and the error says to set `Content-Length`. `TestHalfAnAnswerOfAServerThatHasEndedEveryConnectionIsNotPassedOn` now passes.
+`TestPHPAnswersABodyThatLooksLikeHTTP` runs PHP as a clone and as a replica, and checks that a request hidden in an unread body is not run. The stand-in's test went, since it asked for what is now refused.

@@ -88,8 +88,8 @@ func nextImage(t *testing.T) v1.Image {
 
 func expressImage(t *testing.T) v1.Image {
 	return newImage(t, v1.Config{
-		Entrypoint: []string{"/bin/sh", "-c"}, Cmd: []string{"node server.js"}, WorkingDir: "/srv/shop", User: "54321", ExposedPorts: exposing(3000),
-		Env: []string{"NODE_ENV=production", "PGUSER=shop", "PGDATABASE=postgres"},
+		Entrypoint: []string{"/bin/sh", "-c"}, Cmd: []string{"node server.js"}, WorkingDir: "/srv/shop", User: "54321",
+		ExposedPorts: exposing(3000), Env: []string{"NODE_ENV=production", "PGUSER=shop", "PGDATABASE=postgres"},
 	}, packages(t, "nodejs", "dash"), folder(t, built(t, "express", "npm ci --prefer-offline"), "/srv/shop", 0))
 }
 
@@ -148,7 +148,8 @@ func TestUnmodifiedServersAreClonedFromImages(t *testing.T) {
 
 				replicas := strings.NewReplacer("name: "+name, "name: "+name+"-replicas", "clone:", "clone: false #").Replace(string(text))
 				t.Log(u.run(t, "deploy", project(t, settings.Replace(replicas))))
-				if page, _, err := get(u.Gateways()[0] + "/function/" + name + "-replicas" + fmt.Sprintf(s.price, 3)); !strings.Contains(page, "price 21") {
+				page, _, err := get(u.Gateways()[0] + "/function/" + name + "-replicas" + fmt.Sprintf(s.price, 3))
+				if !strings.Contains(page, "price 21") {
 					t.Errorf("a replica answered %.500s (%v)", page, err)
 				}
 			})

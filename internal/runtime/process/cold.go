@@ -87,7 +87,8 @@ func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifac
 }
 
 // tryReplica shows that one can serve, and notes in p what it needs and can do. It returns when the replica has ended.
-func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate, p *platform, progress func(string)) error {
+func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate, p *platform,
+	progress func(string)) error {
 	t.container.announce(fn, progress)
 	in := r.newInstance("warm-up", fn)
 	l, err := in.launchReplica(ctx, t, jail.Files{})
@@ -240,18 +241,6 @@ func (in *instance) passHooks(ctx context.Context, t *replicaTemplate) error {
 		_, err = in.awaitReady(ctx, in.fn.WarmupTimeout)
 	}
 	return err
-}
-
-// Artifact implements runtime.Runtime.
-func (r *processRuntime) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
-	if err := awaitCode(ctx, img); err != nil {
-		return nil, err
-	}
-	artifact, err := recoverArtifact(codeOf(img), imageReader{ctx, img})
-	if err != nil {
-		return nil, fmt.Errorf("reading the function's files from its snapshot: %w", err)
-	}
-	return artifact, nil
 }
 
 // A replicaTemplate is a function's files as they were deployed, for all of a node's replicas.

@@ -102,7 +102,8 @@ func TestReplicasShareNothing(t *testing.T) {
 			}
 			expect(t, in, `answer = open("/tmp/starts").read()`, "x")
 			expect(t, in, nothingOfCloning, "[]")
-			expect(t, in, `answer = len({socket.gethostname(), socket.getfqdn(), os.environ["HOSTNAME"], open("/etc/hostname").read().strip()})`, "1")
+			expect(t, in, `name = socket.gethostname()
+answer = len({name, socket.getfqdn(), os.environ["HOSTNAME"], open("/etc/hostname").read().strip()})`, "1")
 			expect(t, in, `answer = socket.gethostbyname(socket.gethostname()), socket.gethostbyname("localhost")`, "('127.0.0.1', '127.0.0.1')")
 			expect(t, in, `import fcntl; globals()["lock"] = open("server.py"); fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)`, "")
 		}
@@ -199,7 +200,8 @@ func (p *permitLog) Acquire(_ context.Context, _ string, limit int) (func(), err
 
 func TestReplicaGetsSIGTERMAndItsGrace(t *testing.T) {
 	t.Parallel()
-	fn, artifact := unrulyFolder(t, `import signal; signal.signal(signal.SIGTERM, lambda *_: (time.sleep(0.2), print("flushed", flush=True), os._exit(0)))`)
+	fn, artifact := unrulyFolder(t, `import signal
+signal.signal(signal.SIGTERM, lambda *_: (time.sleep(0.2), print("flushed", flush=True), os._exit(0)))`)
 	printed := make(chan string, 10)
 	r := process.New(process.Config{Output: func(_, instance, line string) { printed <- instance + " " + line }})
 	defer r.Close()
@@ -272,12 +274,9 @@ func TestReplicasSecretsFollowRotations(t *testing.T) {
 		expect(t, running, all, "late-1 late-2 early-1 early-1")
 		expect(t, s.replica(img), all, "late-2 late-2 early-1 early-1") // until a new revision has shown that the value works
 
-		contents, closer, err := r.(runtime.Refresher).Refresh(t.Context(), s.fn, img, nil, nil)
-		if err != nil {
+		if s, _, err = tryPackage(t, r, fn, must(s.Artifact(t.Context(), img))); err != nil {
 			t.Fatal(err)
 		}
-		defer closer.Close()
-		s.contents = contents
 		expect(t, s.replica(s.whole()), all, "late-2 late-2 early-2 early-2")
 	})
 }
@@ -331,7 +330,8 @@ func TestReplicaLosesNoWriteToAVolume(t *testing.T) {
 	expect(t, in, `open("/cache/page", "w")`, "")
 
 	fn.Env["BEFORE"] = `orders = open("/data/orders", "a")`
-	if _, _, err := tryPackage(t, newRuntime(t), fn, bundle); !strings.Contains(fmt.Sprint(err), "open for writing in the image's Volume /data") {
+	_, _, err = tryPackage(t, newRuntime(t), fn, bundle)
+	if !strings.Contains(fmt.Sprint(err), "open for writing in the image's Volume /data") {
 		t.Errorf("a server with a file open in a Volume gave %v", err)
 	}
 }

@@ -173,7 +173,8 @@ func (c *container) announce(fn manifest.Function, progress func(string)) {
 		progress("starting the server")
 	}
 	if c != nil {
-		progress("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; TMPDIR under env can name another folder")
+		progress("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; " +
+			"TMPDIR under env can name another folder")
 	}
 }
 

@@ -60,7 +60,7 @@ func TestReplicasNeedOnlyWhatStartsThem(t *testing.T) {
 	if err := json.Unmarshal(s.contents.State, &state); err != nil || !strings.Contains(fmt.Sprint(state["Program"]), "/usr/bin/python3") {
 		t.Errorf("the state does not name the command's program (%v): %s", err, s.contents.State)
 	}
-	elsewhere := map[string]any{"Kernel": "2.6", "CPU": []string{"avx1024"}, "CRIU": []int{99, 0}, "Files": map[string]string{"/usr/bin/env": "0"}}
+	elsewhere := map[string]any{"Kernel": "2.6", "CPU": []string{"avx1024"}, "CRIU": []int{99, 0}, "Files": map[string]string{"/": "0"}}
 	if err := s.fitWith(elsewhere).Err; err != nil {
 		t.Error(err)
 	}
@@ -110,7 +110,8 @@ func TestSnapshotOfTheFirstReleaseGivesReplicasWithoutItsFaults(t *testing.T) {
 	expect(t, in, `open("/var/cache/shop/page", "w")`, "")
 
 	s = older(`log = open("/data/log", "a")`)
-	if _, err := s.Start(t.Context(), runtime.CloneSpec{Function: s.fn, Image: s.whole()}); !strings.Contains(fmt.Sprint(err), "Volumes (/data)") {
+	_, err := s.Start(t.Context(), runtime.CloneSpec{Function: s.fn, Image: s.whole()})
+	if !strings.Contains(fmt.Sprint(err), "Volumes (/data)") {
 		t.Errorf("with a file open in a Volume, the start gave %v", err)
 	}
 }

@@ -35,7 +35,8 @@ func prepareParent(j *jail.Jail, fn manifest.Function, artifact []byte, given st
 		}
 	}
 	env := environment(fn, c, given, warden.Hostname)
-	if err := errors.Join(installFolder(j.Root, fn, sectionOf(artifact)), j.NameUser(c.accountOr(fn)), forCloning(j.Root, fn, env)); err != nil {
+	err = errors.Join(installFolder(j.Root, fn, sectionOf(artifact)), j.NameUser(c.accountOr(fn)), forCloning(j.Root, fn, env))
+	if err != nil {
 		return c, order, err
 	}
 	if _, err := newSecretFiles(j.Root, given); err != nil {
@@ -125,8 +126,8 @@ type launched struct {
 // launch starts the server in the instance's open cell, and waits until it is ready. That
 // ends with ctx or warmup_timeout. After an error no process is left.
 func (in *instance) launch(ctx context.Context, order warden.Order) (launched, error) {
-	late := fmt.Errorf("it had not finished after %v; check that the server answers GET %s on 127.0.0.1:%d, or raise warmup_timeout in the manifest",
-		in.fn.WarmupTimeout, in.fn.ReadyPath(), in.fn.Port)
+	late := fmt.Errorf("it had not finished after %v; check that the server answers GET %s on 127.0.0.1:%d, "+
+		"or raise warmup_timeout in the manifest", in.fn.WarmupTimeout, in.fn.ReadyPath(), in.fn.Port)
 	ctx, cancel := context.WithTimeoutCause(ctx, in.fn.WarmupTimeout, late)
 	defer cancel()
 	began := time.Now()

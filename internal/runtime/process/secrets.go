@@ -47,7 +47,8 @@ type startSecrets struct {
 }
 
 // readSecrets returns all of a function's secrets by name, and what its server gets as it starts. It has the redactor hide them.
-func (r *processRuntime) readSecrets(fn manifest.Function, redactor *output.Redactor) (all map[string][]byte, given startSecrets, err error) {
+func (r *processRuntime) readSecrets(fn manifest.Function, redactor *output.Redactor) (
+	all map[string][]byte, given startSecrets, err error) {
 	all, given = map[string][]byte{}, startSecrets{Files: map[string][]byte{}, Env: map[string][]byte{}}
 	for _, name := range fn.SecretsUsed() {
 		if all[name], err = r.secrets.Read(name); err != nil {

@@ -99,7 +99,8 @@ func become(order Order) error {
 	for _, group := range account.Groups {
 		groups = append(groups, int(group))
 	}
-	if err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.GID)), syscall.Setuid(int(account.UID)), installFilter(rules)); err != nil {
+	err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.GID)), syscall.Setuid(int(account.UID)), installFilter(rules))
+	if err != nil {
 		return err
 	}
 	// As root this could leave an image, by way of /proc.

@@ -5,29 +5,23 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"io"
 	"strings"
 
 	"github.com/forktree/forktree/internal/image"
-	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// Refresh implements runtime.Refresher by a cold start, from the folder or container
-// image that the snapshot was deployed with, and with the secrets as they are now.
-func (r *processRuntime) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
-	if len(input) > 0 {
-		return snapshot.Contents{}, nil, errors.New("a server has no refresh hook to take input; without any, it is started and warmed up again")
+// Artifact implements runtime.Runtime.
+func (r *processRuntime) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
+	if err := awaitCode(ctx, img); err != nil {
+		return nil, err
 	}
-	artifact, err := r.Artifact(ctx, img)
+	artifact, err := recoverArtifact(codeOf(img), imageReader{ctx, img})
 	if err != nil {
-		return snapshot.Contents{}, nil, err
+		return nil, fmt.Errorf("reading the function's files from its snapshot: %w", err)
 	}
-	if !fn.Cloned() {
-		return r.Package(ctx, fn, artifact, progress)
-	}
-	return r.Warm(ctx, fn, artifact, progress)
+	return artifact, nil
 }
 
 // recoverArtifact relies on no server's being able to write to its folder, nor to its bundle.

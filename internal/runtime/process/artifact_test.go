@@ -5,13 +5,11 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
-	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
 )
 
 // The folder's case is in a cluster's test of rotations.
-func TestRefreshStartsAnImageAfreshWithTheNewSecrets(t *testing.T) {
+func TestArtifactOfAnImageStartsAfreshWithTheNewSecrets(t *testing.T) {
 	t.Parallel()
 	fn, bundle := unrulyImage(t, v1.Config{}, `open("/var/starts", "a").write(os.environ["PASSWORD"] + open("/run/secrets/key").read())`, texts("var/starts", "image "))
 	fn.SecretEnv, fn.StartSecrets = map[string]string{"PASSWORD": "key"}, []string{"key"}
@@ -26,7 +24,7 @@ func TestRefreshStartsAnImageAfreshWithTheNewSecrets(t *testing.T) {
 	s.contents = contents
 
 	v.set("key", "new")
-	if s.contents, closer, err = (runtime.Set{manifest.RuntimeProcess: s.Runtime}).Refresh(t.Context(), fn, s.whole(), nil, nil); err != nil {
+	if s.contents, closer, err = s.Warm(t.Context(), fn, must(s.Artifact(t.Context(), s.whole())), nil); err != nil {
 		t.Fatal(err)
 	}
 	defer closer.Close()
