@@ -175,7 +175,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J141](bug-j141-connection-beside-a-pool.md): a bare connection beside a checking pool passed the deploy
 - [J142](bug-j142-daily-job-of-a-server.md): a Go server's daily loop, or a sleep until midnight, ran again in every clone
 - [J150](bug-j150-host-that-is-cut-off.md): places were given away while a host that was cut off still counted them
-- [J151](bug-j151-older-snapshots.md): an older snapshot keeps some of its release's faults (open)
+- [J151](bug-j151-older-snapshots.md): an older snapshot keeps some of its release's faults
 - [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if all who knew of it die (now an assumption)
 - [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open)
 - [J170](bug-j170-half-an-answer-to-a-post.md): half of Jetty's answer to a POST looked whole
@@ -185,7 +185,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J192](bug-j192-statements-of-later-loops.md): a reload's statements hid those of other loops
 - [J193](bug-j193-body-that-ends-in-a-request.md): a body that ended in `GET /path` was run as a request
 - [J194](bug-j194-server-that-states-no-lengths.md): a server that never states a length got 502 for a body with `HTTP/` in it
-- [J200](bug-j200-half-an-answer-after-one-with-no-length.md): half an answer passed once another had had no length (open)
+- [J200](bug-j200-half-an-answer-after-one-with-no-length.md): half an answer passed once another had had no length
 - [J201](bug-j201-body-that-ends-in-a-bare-target.md): a body that ended in `GET` and a word with no slash was run as a request
 - [J202](bug-j202-call-on-a-held-connection.md): the checkpoint cut a call on a connection that the server already held
 - [J203](bug-j203-inode-numbers-as-floats.md): an image's inode numbers were equal as floats
@@ -203,7 +203,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J261](bug-j261-clone-spoils-siblings-image.md): a cloned server could spoil its siblings' image
 - [J262](bug-j262-roots-view-of-the-kernel.md): a clone got root's view of `kallsyms` and `pagemap`
 - [J263](bug-j263-descriptors-unchecked.md): nothing checked a clone's descriptors and mappings
-- [J264](bug-j264-machines-user-of-the-same-number.md): a machine's user with an image's number reads its secrets (open)
+- [J264](bug-j264-machines-user-of-the-same-number.md): a machine's user with an image's number reads its secrets
 - [J265](bug-j265-fuzzer-shared-nothing.md): the memory fuzzer's clones shared no memory
 - [J270](bug-j270-status-succeeds-beside-laggards.md): `status` succeeded beside a lagging node or a frozen voter
 - [J271](bug-j271-move-sets-off-a-crash.md): a move of copies could set off a test's crash
@@ -217,7 +217,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J320](bug-j320-harmless-goroutines-counted.md): a goroutine that kept a total counted as cut off
 - [J321](bug-j321-batch-that-waits-for-an-age.md): a batch that waits for an age was lost
 - [J330](bug-j330-voter-waits-for-downgraded-member.md): a lone voter waited for a member that had gone back to an older version
-- [J340](bug-j340-unsure-of-shared-memory.md): the pager is unsure in a third of the fuzzer's clones that share their memory (open)
+- [J340](bug-j340-unsure-of-shared-memory.md): the pager is unsure in a third of the fuzzer's clones that share their memory
 - [J341](bug-j341-semaphore-fails-the-deploy.md): a named semaphore, or a large temporary file, failed the deploy
 - [J342](bug-j342-name-that-is-not-utf8.md): a file whose name is not UTF-8 failed the deploy
 - [J350](bug-j350-one-failed-request-in-each-life.md): a cache that answers while it reloads fails one request in each life
