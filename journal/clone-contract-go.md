@@ -68,3 +68,9 @@ Letting them grow to their limit would fill a node with garbage. So one is repla
 A data folder was made by c10dbb62, with the hello project, a 200 MB checkout and a program with constant seeds and a ticker, and was opened by this code.
 The checkout answered 160,000 requests, all with 200 and distinct ids, through two replacements. The seeds gave the same numbers as before, and a refresh and a rollback worked.
 The hello project, with its copy of the old SDK, built unchanged, because the build overlays that copy with the program's own.
+
+## Cost
+
+A new clone now gets one more order, to come to rest. `BenchmarkFirstAnswer` with a waiting process and the 600 MB checkout, run alternately three times at a load of about 50 on 32 cores,
+gave medians of 6.1, 6.4 and 6.1 ms before, and 7.8, 6.0 and 6.3 ms after. That includes the new collector, and not the wait for the sample's work that a node adds.
+That wait is a round trip to the worker, unless the sample starts a call in the background: then each clone is ready only when that has ended, and has what it reloaded.

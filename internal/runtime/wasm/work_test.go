@@ -302,13 +302,24 @@ func TestLoopThatIsInTheMiddleOfARoundGetsAnother(t *testing.T) {
 
 func TestNoTimerFiresEarlyAsACloneStartsOrStops(t *testing.T) {
 	for kind, age := range map[string]time.Duration{"daily": 0, "daily sleep": 0, "daily function": 0, "daily from a hook": 0,
-		"hourly goroutine": 0, "one tick": 0, "long jitter": time.Hour, "detached jitter": time.Hour, "sale": 2 * time.Hour} {
+		"hourly goroutine": 0, "one tick": 0, "long jitter": time.Hour, "detached jitter": time.Hour} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			if cutOff, calls := stop(t, u.aged(t, kind, age).clone(t)), u.take(); len(calls) > 0 || cutOff != "" {
 				t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
 			}
 		})
+	}
+}
+
+// To the guest, an aged snapshot is one whose monotonic clock has gone on while its time of day has not.
+func TestTimerThatFiresOnceKeepsItsTimeOfDayWhereTheClockIsBehind(t *testing.T) {
+	for kind, want := range map[string]int{"daily sleep": 0, "daily function": 0, "daily": 1} {
+		u := newUpstream(t)
+		u.aged(t, kind, 25*time.Hour).clone(t)
+		if calls := u.take(); len(calls) != want {
+			t.Errorf("%s: the calls were %q", kind, calls)
+		}
 	}
 }
 

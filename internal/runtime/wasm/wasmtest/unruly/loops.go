@@ -82,13 +82,6 @@ var loops = map[string]func(url string){
 			}
 		}()
 	},
-	"sale": func(url string) { // it opens in an hour, and closes a day later
-		go func() {
-			time.Sleep(time.Hour)
-			time.Sleep(24 * time.Hour)
-			call(url + "?closed")
-		}()
-	},
 	"hook that exits": func(url string) { sdk.AfterClone(func() { postOrExit(url) }) },
 	"hook that exits beside another loop": func(url string) {
 		sdk.AfterClone(func() { postOrExit(url) })

@@ -195,8 +195,8 @@ func startBackground(kind, url string) {
 	case "batch":
 		forever(tick(4*time.Second), report)
 	case "pool":
-		sdk.BeforeSnapshot(func() { pool.Put("from the deploy") })
-		sdk.OnRefresh(func([]byte) error { pool.Put("from a refresh"); return nil })
+		sdk.BeforeSnapshot(func() { pool.Put(new("from the deploy")) })
+		sdk.OnRefresh(func([]byte) error { pool.Put(new("from a refresh")); return nil })
 	case "hostname":
 		os.Hostname()
 	case "flush":
