@@ -36,6 +36,9 @@ By another reader, after those fixes, each once. It found a hole in J490 and one
 
 Two tests had each failed once, and their messages were lost, so their causes are not certain.
 `TestSiteThatIsCutFromAHolderFetchesFromAnother` passed six times on five crowded cores. With its nine nodes and six busy loops on one core, a run failed because buyers got 429 before the instances were ready.
+
+That test also failed once, losing 12% to 429, on a shared machine of 32 cores at a load of about 70. The cause was not established.
+At loads of 40 to 54 it lost nothing in three runs, nor did c10dbb62 in three between them.
 `TestSlowFaultsStartACloneOnlyIfAskedTo` passed 60 times under `-race`. It failed only when its process was frozen again and again for 2 or 3 s, with under a second between: each freeze breaks the links, and the fetch gives up.
 Neither test was changed.
 
