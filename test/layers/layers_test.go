@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"depot", "link", "reserve", "image", "snapshot"},
 	{"transport", "identity", "linkmodel"},
 	{"plan", "readiness"},
-	{"manifest", "abi", "event", "cores", "lobby", "panics", "poll", "rawio", "seccomp", "tracing", "testenv"},
+	{"manifest", "abi", "event", "hop", "cores", "lobby", "panics", "poll", "rawio", "seccomp", "tracing", "testenv"},
 }
 
 // imports returns what each of the module's packages imports, tests aside.
