@@ -24,7 +24,7 @@ Each way to fail gives a count that is too low, and so only the old doubt: a cod
 | the fuzzer, shared, 100 in each of three modes | 26, 23 and 30 | 12, 9 and 17 |
 | one thread frees a page and forks while three free others, of 60 | 44 | 0 |
 
-One run each, on a machine whose load was 40 to 50 on 32 cores. No byte was wrong. The cost is one `ioctl` for each such batch, and was not measured. Memory that was never the snapshot's costs nothing.
+One run each, on a machine whose load was 40 to 50 on 32 cores. A later run of two minutes with marks was worse: 85 of 440, 52 of 310 and 26 of 185, or 17%. No byte was wrong in any. The cost is one `ioctl` for each such batch, and was not measured. Memory that was never the snapshot's costs nothing.
 
 Two other marks were only thought through. Registering the freed range itself in another mode needs no spare mapping, but splits the program's, and `mremap` then fails across the split. Writing a counter through `/proc/PID/mem` needs the process's number, which the pager lacks for a child.
 

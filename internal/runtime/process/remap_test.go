@@ -54,7 +54,7 @@ func TestThreadsThatReallocAndFreeNeighboursKeepTheirMemory(t *testing.T) {
 const unsureAllowance = 0.25
 
 // A fork that races with the freeing of memory may leave the pager unsure of a
-// page. Here it does in about one clone in ten; a pager that always gave up must not pass.
+// page. Here it does in up to one clone in five; a pager that always gave up must not pass.
 func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) {
 	remapping{work: "fuzz", mayBeUnsure: unsureAllowance}.run(t, allModes)
 }
