@@ -41,3 +41,12 @@ has been published and replaced now gets one minute.
 
 **A wrong test.** The first test of a dead renewer killed the node straight after the deploy, and then got 429 for 90 s although the snapshot had
 been renewed. All the function's rights were still on that node, which is the known price of running without fencing.
+
+## Revisions from before `max_age`
+
+They have no stated age and cannot be given one: a Go function's snapshot of 0.2 holds no module to start afresh, and a server's may not pass
+today's rules. What kept their data fresh was that a clone whose overdue reload failed did not start, and that check went with the rest of the
+reading of protocols. Running all that have `background_hosts` as replicas would have been right, and would have taken their speed at an
+upgrade. So the plain part of the check is kept for them alone: a clone does not start if its last call to such a host failed. For a Go function
+that is an error, a 5xx or a 429; for a server it is a connection that was not accepted. A server's host that accepts and then answers with an
+error is no longer noticed, so the changelog says to deploy those again.

@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
@@ -33,8 +34,17 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	}
 	in := r.newInstance(spec.ID, spec.Function)
 	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
-	if err := in.start(ctx, t, birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files}); err != nil {
+	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files}
+	reloads := preflight.FollowReloads(&in.fn)
+	if reloads != nil {
+		b.tap.Dial = func(host string) { reloads.Note(host, t.platform.Reconnects[host] > 0) } // those it dials with nothing to load
+		b.tap.Connected = func(host string) { reloads.Note(host, true) }
+	}
+	if err := in.start(ctx, t, b); err != nil {
 		return nil, cmp.Or(img.Err(), err)
+	}
+	if err := reloads.Err(); err != nil {
+		return nil, in.postMortem("starting a clone", err)
 	}
 	go in.watch(img, newBudget(spec, t.platform))
 	go in.watchFiles()
@@ -57,7 +67,7 @@ func traceOf(spec runtime.CloneSpec) *snapshot.Manifest {
 func (in *instance) Touched() snapshot.Bitmap { return in.pages.Touched() }
 
 // A birth says what a clone is restored from. One without a mark is a trial, and
-// only a trial has the rest.
+// only a trial has ahead and whileStopped.
 type birth struct {
 	memory pager.Source
 	hot    func(chunk int) bool

@@ -1,6 +1,7 @@
 package wasm
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -44,6 +46,7 @@ func (r *wasmRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtim
 		return nil, errors.New("the snapshot holds no process to clone; it gives only replicas")
 	}
 	in, err := r.launch(ctx, spec, state.Release, func(in *instance) error {
+		in.reloads.Store(preflight.FollowReloads(&in.fn))
 		in.traced, in.reserved = spec.Trace, in.fn.DirtyBudgetBytes
 		select {
 		case <-img.CodeReady(): // the process has started up meanwhile
@@ -102,7 +105,7 @@ func (in *instance) restore(code, memory *os.File, state wire.State) error {
 		return fmt.Errorf("its AfterClone hooks and overdue timers had not come to rest after %v: it still has %s. "+
 			"Poll with a ticker in place of a call that stays open, or say `clone: false`", limit, busy)
 	}
-	return err
+	return cmp.Or(err, in.reloads.Swap(nil).Err())
 }
 
 // resume maps the snapshot, and runs the guest's hook.

@@ -42,7 +42,10 @@ type instance struct {
 	traced   bool                 // it is to show what it touches
 	observe  func(preflight.Call) // nil unless a deploy watches its calls
 	isolated bool                 // a trial clone whose calls reach nobody
-	state    wire.State           // of its snapshot; set before its first order
+
+	reloads atomic.Pointer[preflight.Reloads] // nil once a clone has caught up, and for most revisions
+
+	state wire.State // of its snapshot; set before its first order
 
 	// Once the instance is loaded, only the goroutine that serves its calls uses these.
 	reserved int64 // bytes that the node has set aside for it; 0 during a deploy

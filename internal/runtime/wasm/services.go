@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -74,6 +76,16 @@ func (a *access) call(ctx context.Context, kind wire.Kind, payload []byte, hold 
 		err = errors.New("this node has no databases")
 	default:
 		answer, err = a.database.Do(ctx, payload)
+	}
+	if reloads := a.in.reloads.Load(); reloads != nil {
+		failed := err != nil
+		if !failed && kind == wire.HTTP {
+			response, _ := abi.ParseResponse(answer) // the node has encoded it
+			failed = response.Status >= http.StatusInternalServerError || response.Status == http.StatusTooManyRequests
+		}
+		if call := describe(kind, payload); failed || !call.Idle {
+			reloads.Note(call.To, !failed)
+		}
 	}
 	return answer, err
 }

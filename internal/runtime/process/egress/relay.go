@@ -69,10 +69,12 @@ func (r *Relay) turn(target string) (wait time.Duration, ok bool) {
 	return wait, wait <= synRetry
 }
 
-// A Tap lets a deploy see the connections of a parent or a trial clone. The zero value is none.
+// A Tap shows an instance's connections to whoever judges it. The zero value is none.
 type Tap struct {
 	// Dial is told of each connection that the server begins, whether or not that succeeds.
 	Dial func(target string)
+	// Connected is told of each that the host accepts.
+	Connected func(target string)
 	// Copy is shown all that is sent.
 	Copy func(target string, sent []byte)
 	// HoldBack has each connection refused after holdTime, and no host dialled.
@@ -224,6 +226,9 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	if err != nil {
 		g.refuse(first)
 		return
+	}
+	if s.config.Tap.Connected != nil {
+		s.config.Tap.Connected(target)
 	}
 	c.outside.Store(outside.(*net.TCPConn))
 	defer s.relay.track(c, s)()
