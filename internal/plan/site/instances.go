@@ -24,7 +24,11 @@ func (s *survey) size() {
 	if s.startsSlowly() {
 		busy /= tuning.SlowStartFill
 	}
-	s.want = s.steady.Update(s.Now, min(demand.Staff(busy), float64(room)), s.startTime)
+	need := demand.Staff(busy)
+	if !s.sized && s.startsSlowly() { // a new planner cannot tell how lately they were needed
+		need = max(need, float64(s.total((*surveyed).lasting)))
+	}
+	s.sized, s.want = true, s.steady.Update(s.Now, min(need, float64(room)), s.startTime)
 	if s.Now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
 	}
@@ -44,9 +48,11 @@ func (s *survey) startsSlowly() bool { return s.startTime > demand.NearFuture }
 // assignInstances gives demand to the nodes that can meet it now. A hold can
 // wait, so it is spread over the nodes whose image is still on its way as well.
 func (s *survey) assignInstances() {
-	// Those that already run more keep the odd instance.
+	// Those that already run more keep the odd instance. One that is starting must not take the place of a node's last.
 	nodes := s.where((*surveyed).equipped)
-	slices.SortStableFunc(nodes, func(a, b *surveyed) int { return cmp.Compare(b.Live, a.Live) })
+	slices.SortStableFunc(nodes, func(a, b *surveyed) int {
+		return cmp.Or(cmp.Compare(min(b.Ready, 1), min(a.Ready, 1)), cmp.Compare(b.Live, a.Live))
+	})
 	raise := func(total int, limit func(*surveyed) int) {
 		claims := make([]share.Claim, len(nodes))
 		for i, n := range nodes {
@@ -58,6 +64,7 @@ func (s *survey) assignInstances() {
 	}
 	if s.policy.Automatic() {
 		if s.startsSlowly() {
+			raise(s.want, (*surveyed).lasting)
 			raise(s.want, func(n *surveyed) int { return min(n.Live, n.Limit) })
 		}
 		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.fast()) })

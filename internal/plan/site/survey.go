@@ -24,6 +24,7 @@ type function struct {
 	calmService time.Duration
 	steady      demand.Steady
 	foresight   demand.Foresight
+	sized       bool // by this planner, at least once
 	activeAt    time.Duration
 	quietAt     time.Duration // when requests last came slower than tuning.SustainedRate
 
