@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/moby/patternmatcher"
@@ -29,16 +30,17 @@ type ignoreRules struct {
 	file       string // "" if the folder has none
 	matcher    *patternmatcher.PatternMatcher
 	exceptions []string // the patterns that bring files back, without their "!"
+	exclusions []string // the others
 }
 
 // readIgnoreRules takes the manifest's ship as exceptions at the end of the ignore file.
 func readIgnoreRules(dir string, ship []string) (rules ignoreRules, err error) {
 	var patterns []string
 	for _, name := range ignoreFiles {
-		patterns, err = readPatterns(filepath.Join(dir, name))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
+		if _, err := os.Lstat(filepath.Join(dir, name)); errors.Is(err, fs.ErrNotExist) {
+			continue // a link that leads nowhere is an error, since what it listed would ship
+		}
+		if patterns, err = readPatterns(filepath.Join(dir, name)); err != nil {
 			return rules, err
 		}
 		rules.file = name
@@ -53,6 +55,8 @@ func readIgnoreRules(dir string, ship []string) (rules ignoreRules, err error) {
 		}
 		if exception, ok := strings.CutPrefix(pattern, "!"); ok {
 			rules.exceptions = append(rules.exceptions, exception)
+		} else {
+			rules.exclusions = append(rules.exclusions, pattern)
 		}
 	}
 	rules.matcher, err = patternmatcher.New(patterns)
@@ -107,6 +111,11 @@ func (r ignoreRules) selectFrom(dir string, withGit bool) (s selection, err erro
 		if err != nil {
 			return err
 		}
+		secret := isDotenv(name) && !isVirtualenv(root, name)
+		if secret && !ignored && namesDotenv(r.exclusions, name) && !namesDotenv(r.exceptions, name) {
+			s.ignored = append(s.ignored, name)
+			return fs.SkipDir // only an exception that names it brings it back, and not one for a folder around it
+		}
 		if ignored {
 			s.ignored = append(s.ignored, name)
 			if !slices.ContainsFunc(r.exceptions, func(pattern string) bool { return mayMatchInside(pattern, name) }) {
@@ -118,7 +127,7 @@ func (r ignoreRules) selectFrom(dir string, withGit bool) (s selection, err erro
 		if info.Mode().Type() == fs.ModeSymlink {
 			s.links = append(s.links, name)
 		}
-		if !info.IsDir() && isDotenv(name) {
+		if secret {
 			s.dotenvs = append(s.dotenvs, name)
 		}
 		return nil
@@ -153,37 +162,59 @@ func mayMatchInside(pattern, folder string) bool {
 }
 
 var (
-	dotenvName       = regexp.MustCompile(`^\.env($|[._-])`)
-	templateName     = regexp.MustCompile(`(?i)[._-](examples?|samples?|template|tmpl|tpl|dist|defaults?|schema)($|[._-])`)
-	dependencyFolder = regexp.MustCompile(`(^|/)(node_modules|site-packages|dist-packages|vendor|gems|\.git)/`)
+	dotenvName   = regexp.MustCompile(`(?i)^#?\.envs?($|[^a-z])`) // editors' copies too, such as .env~ and #.env#
+	templateName = regexp.MustCompile(`(?i)[._-](examples?|samples?|template|tmpl|tpl|dist|defaults?|schema)($|[._-])`)
+	localName    = regexp.MustCompile(`(?i)[._-]local$`) // a template's filled-in copy
+	inPackage    = regexp.MustCompile(`(^|/)((node_modules|site-packages|dist-packages|vendor|gems)/[^/]+|\.git)/`)
 )
 
-// isDotenv reports whether a file is, by its name, one in which the author keeps secrets.
+// isDotenv reports whether a file or folder is, by its name, one in which the author keeps secrets.
 func isDotenv(name string) bool {
 	base := path.Base(name)
-	return dotenvName.MatchString(base) && !templateName.MatchString(base) && !dependencyFolder.MatchString(name)
+	isTemplate := templateName.MatchString(base) && !localName.MatchString(base)
+	return dotenvName.MatchString(base) && !isTemplate && !inPackage.MatchString(name)
 }
 
-// checkDotenvs refuses those that no exception names. One for a folder around them does not show that they were thought of.
+// isVirtualenv tells Python's or conda's environment, which is often called .env, from a folder of secrets.
+func isVirtualenv(root *os.Root, name string) bool {
+	_, err := root.Lstat(path.Join(name, "bin"))
+	return err == nil
+}
+
+// namesDotenv reports whether a pattern that is about such files matches name.
+// One for a folder around them does not show that they were thought of.
+func namesDotenv(patterns []string, name string) bool {
+	naming := slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool {
+		return !strings.Contains(strings.ToLower(pattern), ".env")
+	})
+	named, _ := patternmatcher.MatchesOrParentMatches(name, naming) // the patterns were checked as they were read
+	return named
+}
+
+// checkDotenvs refuses those that no exception names.
 func (r ignoreRules) checkDotenvs(dir string, dotenvs []string, built bool) error {
-	naming := slices.DeleteFunc(slices.Clone(r.exceptions), func(pattern string) bool {
-		return !strings.Contains(path.Base(pattern), ".env")
-	})
-	undecided := slices.DeleteFunc(slices.Clone(dotenvs), func(name string) bool {
-		named, _ := patternmatcher.MatchesOrParentMatches(name, naming) // the patterns were checked as they were read
-		return named
-	})
+	undecided := slices.DeleteFunc(slices.Clone(dotenvs), func(name string) bool { return namesDotenv(r.exceptions, name) })
 	if len(undecided) == 0 {
 		return nil
 	}
-	leaveOut := fmt.Sprintf("put the line %q in %s", undecided[0], filepath.Join(dir, cmp.Or(r.file, ignoreFiles[0])))
+	line := undecided[0]
+	if strings.HasPrefix(line, "#") {
+		line = "/" + line // or it would be a comment
+	}
+	leaveOut := fmt.Sprintf("put the line %q in %s", line, filepath.Join(dir, cmp.Or(r.file, ignoreFiles[0])))
 	if built {
 		leaveOut = "have the build, which made it, remove it"
+	}
+	items := slices.Clone(undecided)
+	for i, name := range items {
+		if strings.ContainsAny(name, "#,: ") {
+			items[i] = strconv.Quote(name)
+		}
 	}
 	return fmt.Errorf("%s may hold secrets, and would be copied to every node.\n"+
 		"To leave it out, %s; `forktree secret set` and secret_env give a server its secrets.\n"+
 		"To ship it, put this line in %s:\nship: [%s]",
-		listOf(undecided), leaveOut, manifest.FileName, strings.Join(undecided, ", "))
+		listOf(undecided), leaveOut, manifest.FileName, strings.Join(items, ", "))
 }
 
 // neededButIgnored returns a file of dir that the rules keep from shipping though the command or a link names it, and which does.

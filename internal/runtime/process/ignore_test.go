@@ -79,6 +79,18 @@ func TestWhatShips(t *testing.T) {
 		"dotenv excepted":  {files: ".env api/.env", forktree: "**/.env\n!.env", want: ".env"},
 		"dotenv named":     {files: ".env.a .env.b", ship: ".env.*", want: ".env.a .env.b"},
 		"another named":    {files: ".env .env.local", ship: ".env", refused: "ship: [.env.local]"},
+		"editors' copies": {
+			files: ".env .env~ #.env# .env2 .ENV", docker: ".env", refused: `ship: ["#.env#", .ENV, .env2, .env~]`,
+		},
+		"line is no comment":  {files: "#.env#", refused: `put the line "/#.env#" in`},
+		"copy ignored":        {files: "a #.env#", docker: "/#.env#", want: "a"},
+		"filled-in template":  {files: ".env.dist .env.dist.local", refused: "ship: [.env.dist.local]"},
+		"folders of dotenvs":  {files: ".envs/.production/.django a/.env/prod", refused: "ship: [.envs, a/.env]"},
+		"folder named":        {files: ".envs/prod", ship: ".envs", want: ".envs/prod"},
+		"one of a folder":     {files: ".envs/prod .envs/local", docker: ".envs\n!.envs/local", want: ".envs/local"},
+		"app called vendor":   {files: "apps/vendor/.env vendor/acme/a/.env", refused: "ship: [apps/vendor/.env]"},
+		"in a shipped folder": {files: "dist/a dist/.env", docker: "dist\n**/.env", ship: "dist", want: "dist/a", said: "says: dist/.env."},
+		"link to no rules":    {files: "key .forktreeignore->../gone", refused: ".forktreeignore: no such file"},
 		"no dotenvs": {
 			files: ".env/bin/python .env.example .env.local.sample .environment node_modules/a/.env",
 			want:  ".env/bin/python .env.example .env.local.sample .environment node_modules/a/.env",
