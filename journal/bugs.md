@@ -367,3 +367,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J978](bug-j978-hold-whose-node-restarts.md): a hold from an outage of etcd is not recorded if its node restarts
 - [J979](bug-j979-memory-protection-keys.md): a Node.js clone aborted at its first `fetch` on processors with protection keys
 - [Record size](bug-record-outgrew-etcd.md): a function's record outgrew etcd's limit at its eighth publish
+- [Bun and Deno](bug-bun-and-deno-taken-for-node.md): Bun repeated its ids, and Deno died in the agent for Node.js
+- [CPU time](bug-cpu-time-ran-backwards.md): a clone's CPU time ran backwards (closed for the C library's calls)
+- [pidfd](bug-pidfd-of-a-child.md): a Go server with a child process could not be checkpointed
+- [Reserved addresses](bug-reserved-addresses-not-restored.md): a server that reserved more addresses than the machine has memory could not be restored
