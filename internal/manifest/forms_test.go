@@ -56,6 +56,7 @@ func TestATabOrANoBreakSpaceIsNamed(t *testing.T) {
 		"name: f\nquota: 4\u00a0":                 "m:2" + noBreak,
 		"name: f\nenv:\n\u00a0\u00a0A: b":         "m:3" + noBreak,
 		"name: f\nenv:\n  A: b\n  \u00a0C: d":     "m:4" + noBreak,
+		"name: f\nenv:\n  A: b\u00a0# why":        "m:3" + noBreak,
 		"name: f\nhosts: [a,\u00a0b]":             "m:2" + noBreak,
 	} {
 		if _, err := Parse("m", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) {

@@ -13,7 +13,7 @@ const oddSpace = `[\x{a0}\x{2000}-\x{200b}\x{202f}\x{3000}]`
 
 var (
 	tabAsIndent       = regexp.MustCompile(`^ *\t`)
-	oddSpaceAtEdge    = regexp.MustCompile(`^` + oddSpace + `|` + oddSpace + `$|:` + oddSpace)
+	oddSpaceAtEdge    = regexp.MustCompile(`^` + oddSpace + `|` + oddSpace + `$|:` + oddSpace + `|` + oddSpace + `#`)
 	oddSpaceInSyntax  = regexp.MustCompile(`^[^#"']*?` + oddSpace)
 	oddSpaceCharacter = regexp.MustCompile(oddSpace)
 )
