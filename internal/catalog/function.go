@@ -42,6 +42,9 @@ type Function struct {
 	Former  int64             `json:"former,omitempty"` // the last main revision with other code, or else the last of all
 	Windows []calendar.Window `json:"windows,omitempty"`
 
+	// Redirections counts rollbacks and changes of traffic. It tells them from releases, even for a node that skips records.
+	Redirections int `json:"redirections,omitempty"`
+
 	Deleted   bool `json:"deleted,omitempty"`   // the record is a Tombstone; never true in a View's Functions
 	Deletions int  `json:"deletions,omitempty"` // of earlier functions of this name
 

@@ -270,6 +270,7 @@ func (f *Function) giveTraffic(numbers []int64, percent int) error {
 		chosen = append(chosen, r)
 	}
 	f.split(chosen[0], chosen[len(chosen)-1], percent)
+	f.Redirections++
 	f.forget()
 	return nil
 }

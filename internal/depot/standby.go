@@ -63,9 +63,18 @@ func (d *Depot) Preload(m snapshot.Manifest) error {
 // CancelStandby stops a standby copy that is still arriving, unless it has a clone.
 // Its children must find other parents. Its memory becomes the blank, as with Drop.
 func (d *Depot) CancelStandby(id snapshot.ID) {
+	d.cancelIf(id, func(e *entry) bool { return e.standby })
+}
+
+// CancelCopy is CancelStandby for any image that is arriving from other nodes.
+func (d *Depot) CancelCopy(id snapshot.ID) {
+	d.cancelIf(id, func(e *entry) bool { return !e.fromDisk })
+}
+
+func (d *Depot) cancelIf(id snapshot.ID, applies func(*entry) bool) {
 	d.mu.Lock()
 	e := d.images[id]
-	if e == nil || !e.standby || !e.filling || e.pins > 0 {
+	if e == nil || !applies(e) || !e.filling || e.pins > 0 {
 		d.mu.Unlock()
 		return
 	}

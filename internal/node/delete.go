@@ -59,6 +59,7 @@ func (l *loop) noteDeleted(view *catalog.View) {
 // dismiss ends all that belongs to a function's former life, but its rights.
 func (l *loop) dismiss(f *function) {
 	f.pool.Dismiss(wasDeleted)
+	f.takeover.Redirected()
 	for _, publication := range f.record.History() {
 		f.retired = append(f.retired, publication.Snapshot)
 	}

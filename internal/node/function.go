@@ -29,6 +29,7 @@ type function struct {
 	hold         atomic.Pointer[plan.Hold]      // nil at first
 	published    atomic.Pointer[readiness.Node] // nil at first
 	heard        atomic.Int64                   // the Written of the last record that the pool has been set to
+	mayStart     atomic.Pointer[[]snapshot.ID]  // the keys of replaced; nil at first
 
 	// The rest belongs to the loop.
 	record   catalog.Function
@@ -46,6 +47,7 @@ type function struct {
 	wholeAt   time.Time     // since when the node has served from a whole image; zero if it does not
 	changedAt time.Time     // when the revisions in use last changed
 	takeover  takeover.Tracker[snapshot.ID]
+	replaced  map[snapshot.ID]*replacedRevision // those that the takeover may start
 	scheduled calendar.Demand
 	min       int // the manifest's, as the agent was last told it
 

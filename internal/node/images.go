@@ -84,12 +84,13 @@ func (l *loop) syncImages() {
 		} else if slices.Contains(stored, f.snapshot) {
 			from = l.storedSource(f)
 		}
-		from = f.fit.apply(from)
+		from = l.orInterim(f, f.fit.apply(from), images, stored)
 		l.makeReady(f)
 		l.syncCanary(f, status, images, stored)
 		l.syncKeep(f)
 		f.pool.SetSource(f.snapshot, from)
 		l.endOverdue(f)
+		f.forgetReplaced()
 		if f.copy == plan.Stored && !f.preloaded {
 			l.preload(f)
 		} else {
@@ -139,7 +140,13 @@ func (l *loop) dropRetired(f *function) {
 		if id == f.snapshot || f.canary != nil && id == f.canary.snapshot {
 			return true
 		}
-		if f.patchesFrom(id) || f.pool.ForksFrom(id) {
+		if f.pool.ForksFrom(id) || slices.Contains(f.takeover.MayStart(), id) {
+			return false
+		}
+		if f.takeover.Outpaced() {
+			l.depot.CancelCopy(id)
+		}
+		if f.patchesFrom(id) {
 			return false
 		}
 		name := id.String()

@@ -33,6 +33,7 @@ func (l *loop) observe() plan.Observation {
 		local.Standby = f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f))
 		local.Entered, local.FromOtherSites = counters.Entered, counters.FromOtherSites
 		local.Lost, local.Urgent = f.front.Lost(), f.takeover.Urgent(l.now())
+		f.describeInHand(&local)
 		seen.Functions = append(seen.Functions, local)
 		if f.canary != nil {
 			seen.Functions = append(seen.Functions, f.canary.local(f, status.Live))

@@ -29,6 +29,7 @@ type canary struct {
 // syncRevisions follows a publish, a renewal, a rollback or a change of split.
 func (l *loop) syncRevisions(f *function, record catalog.Function) {
 	old := f.record
+	l.followRelease(f, record)
 	f.record = record
 	second, split := record.Numbered(record.Canary.Revision)
 	renewed := !record.Published.Equal(old.Published) || f.canary != nil && !second.Published.Equal(f.canary.Published)
@@ -61,6 +62,9 @@ func (l *loop) paceImages(f *function) {
 	if f.copy != plan.Whole && !f.filling {
 		status := f.pool.Status()
 		l.depot.SetUnhurried(f.snapshot, status.Serving && !status.Slow && !f.takeover.Urgent(l.now()))
+	}
+	if id, ok := f.takeover.InHand(); ok {
+		l.depot.SetUnhurried(id, false)
 	}
 	if f.canary != nil {
 		l.depot.SetUnhurried(f.canary.snapshot, true)

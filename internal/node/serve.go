@@ -118,7 +118,7 @@ func (n *node) State() api.NodeState {
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
 			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure, Held: hold.Instances, HoldOrder: hold.Order,
-			Readiness: f.readiness(), Heard: heard, Serves: f.pool.Serves(),
+			Readiness: f.readiness(), Heard: heard, Serves: f.mayServe(),
 		}
 		state.Instances = append(state.Instances, f.pool.Instances()...)
 	}

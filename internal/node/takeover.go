@@ -32,6 +32,7 @@ func (l *loop) endOverdue(f *function) {
 }
 
 func (l *loop) withdraw(f *function, id snapshot.ID, why string) {
+	f.takeover.Stop(id)
 	f.pool.Withdraw(id, why)
 	f.pool.Recheck()
 	l.Log.Warn("a revision stops before its successor runs here", "function", f.name, "snapshot", id.Short(), "why", why)
@@ -58,23 +59,26 @@ func (l *loop) loadSuccessor(f *function, status depot.ImageStatus) {
 }
 
 // fetchMain asks the depot for the main revision's image. If only the function's other
-// revisions are in the way, they go, and it returns nil: the caller asks again anyway.
+// revisions are in the way, they go, and it returns nil: the caller asks again anyway. So it
+// does while the node finishes another copy.
 func (l *loop) fetchMain(f *function, feed source.Feed) error {
+	if _, busy := f.takeover.InHand(); busy {
+		return nil
+	}
 	err := l.depot.Fetch(f.record.Snapshot, feed)
 	if !errors.Is(err, depot.ErrNoMemory) {
 		return err
 	}
-	var others []snapshot.ID
-	var held int64
+	held := map[snapshot.ID]int64{}
 	for _, status := range l.depot.Images() {
 		former := slices.Contains(f.retired, status.ID) || f.canary != nil && status.ID == f.canary.snapshot
 		if img := l.depot.Peek(status.ID); former && img != nil && !status.Idle {
-			others, held = append(others, status.ID), held+image.Footprint(img.Manifest())+f.pool.PrivateBytes(status.ID)
+			held[status.ID] = image.Footprint(img.Manifest()) + f.pool.PrivateBytes(status.ID)
 		}
 	}
 	end, wait := f.takeover.MakeWay(l.now(), image.Footprint(f.record.Snapshot)-l.depot.Available(), held)
 	for _, id := range f.pool.Serves() {
-		if end && slices.Contains(others, id) {
+		if end && held[id] > 0 {
 			l.withdraw(f, id, "the node has no memory for its image beside the main revision's")
 		}
 	}

@@ -214,6 +214,91 @@ func TestNodeThatRefreshesOutpaceIsNamedAndThenForwards(t *testing.T) {
 	})
 }
 
+// outpace has a node with a slow link begin to copy a second revision, and returns both.
+func (r *releaseRig) outpace(slow string, copySeconds float64) (first, second *apiv1.Function) {
+	first = r.deploy()
+	r.hold(checkout, "s0-n0", slow)
+	r.links().SetNodeRate(slow, float64(first.WireBytes)*8/1e6/copySeconds)
+	r.fn.Env["DATA_SEED"] = "2"
+	second = r.deploy()
+	clustertest.Eventually(r.t, func() error {
+		if !r.hasImage(slow, second) {
+			return fmt.Errorf("%s is not copying revision 2", slow)
+		}
+		return nil
+	})
+	time.Sleep(3 * time.Second) // a copy that has only just begun is given up
+	return first, second
+}
+
+func (r *releaseRig) hasImage(node string, revision *apiv1.Function) bool {
+	return slices.ContainsFunc(r.status(node).GetImages(), func(i *apiv1.Image) bool { return i.Snapshot == revision.Snapshot })
+}
+
+func (r *releaseRig) refresh(price int) *apiv1.Function {
+	r.t.Helper()
+	request := &apiv1.RefreshRequest{Function: checkout, Input: fmt.Appendln(nil, 7, price)}
+	revision, err := r.Client("s0-n0").Refresh(r.t.Context(), request, nil)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return revision
+}
+
+func TestNodeThatRefreshesOutpaceFinishesItsCopy(t *testing.T) {
+	const slow = "s0-n2"
+	r := newReleaseRig(t, fleet(3, 1), 8)
+	first, second := r.outpace(slow, 12)
+	numbers := map[string]int32{first.Snapshot: first.Revision, second.Snapshot: second.Revision}
+	var newest *apiv1.Function
+	for price, runs := 1000, first.Revision; runs == first.Revision; price++ {
+		newest = r.refresh(price)
+		numbers[newest.Snapshot] = newest.Revision
+		time.Sleep(time.Second)
+		if r.endedFor(slow, "was replaced") {
+			t.Fatalf("%s stopped selling at revision %d", slow, newest.Revision)
+		}
+		for _, in := range r.status(slow).GetInstances() {
+			if in.Ready {
+				runs = max(runs, numbers[in.Snapshot])
+			}
+		}
+	}
+	// The node runs a replaced revision now, so the command must wait for one more copy.
+	if said, err := r.command("traffic", checkout, fmt.Sprint(newest.Revision, "=100"), "--wait", "90s"); err != nil {
+		t.Fatalf("traffic ended with %v:\n%s", err, said)
+	}
+	if got := r.answer(slow); got != newest.Snapshot {
+		t.Errorf("%s answers from revision %d, after %d was confirmed", slow, numbers[got], newest.Revision)
+	}
+}
+
+func TestCopyInHandIsNamedAndEndsWithARollback(t *testing.T) {
+	const slow = "s0-n2"
+	r := newReleaseRig(t, fleet(3, 1), 8)
+	first, second := r.outpace(slow, 25)
+	r.refresh(1000)
+	clustertest.Eventually(t, func() error {
+		if said, _ := r.command("status"); !strings.Contains(said, slow+" still serves revision 1 and revision 2") {
+			return fmt.Errorf("status does not name the copy in hand:\n%s", said)
+		}
+		return nil
+	})
+	if said, err := r.command("rollback", checkout); err != nil {
+		t.Fatalf("rollback ended with %v:\n%s", err, said)
+	}
+	r.links().SetNodeRate(slow, 10000) // a copy that went on would now be whole at once
+	clustertest.Eventually(t, func() error {
+		if got := r.answer(slow); got != first.Snapshot {
+			t.Fatalf("%s answers from %.8q after the rollback", slow, got)
+		}
+		if r.hasImage(slow, second) {
+			return fmt.Errorf("%s keeps the withdrawn image", slow)
+		}
+		return nil
+	})
+}
+
 func TestCommandsNameASilentNodeThatMayStillSell(t *testing.T) {
 	const away = "s1-n0"
 	r := newReleaseRig(t, fleet(3, 1), 8)

@@ -25,6 +25,8 @@ type function struct {
 	movedAt   time.Duration    // when rights last did
 	versions  int
 
+	redirections int // rollbacks and changes of traffic
+
 	// What the harness has seen.
 	live        int
 	census      []report.InstanceSample

@@ -169,6 +169,7 @@ func (n *node) turn() {
 func (n *node) syncCatalog() {
 	planned := make([]*plan.Function, len(n.deployments))
 	for i, d := range n.deployments {
+		d.followRelease()
 		if newest := d.fn.published; newest != d.newest {
 			if d.newest != nil {
 				d.retired = append(d.retired, d.newest)
@@ -217,6 +218,7 @@ func (n *node) syncImages() {
 				from = forkSource{snapshot: d.newest, stall: img.forecast.Stall, mode: img.forkMode()}
 			}
 		}
+		from = d.orInterim(from)
 		d.syncKeep()
 		if n.phase >= empty {
 			from = forkSource{}
@@ -243,6 +245,9 @@ func (d *deployment) syncKeep() {
 // paceImage holds back an image that arrives beside one that serves. A real node
 // fills it on half a core, and receiving it takes about as much again.
 func (d *deployment) paceImage() {
+	if s, ok := d.takeover.InHand(); ok {
+		d.image(s).threads.perSecond = d.Costs.FetchThreads
+	}
 	if img := d.image(d.newest); img != nil {
 		if img.threads.perSecond = d.Costs.FetchThreads; d.source.snapshot != nil && d.source.whole && !d.takeover.Urgent(d.age()) {
 			img.threads.perSecond = min(1, d.Costs.FetchThreads)
@@ -266,6 +271,7 @@ func (n *node) observe() plan.Observation {
 			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()),
 		}
 		d.describeOpen(&seen.Functions[i])
+		d.describeInHand(&seen.Functions[i])
 		if n.lacksLedger { // a gift would not reach it
 			seen.Functions[i].Ceiling, seen.Functions[i].Checking = new(d.purse.Held()), true
 		}

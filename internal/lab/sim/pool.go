@@ -35,6 +35,8 @@ type deployment struct {
 	outlook   plan.Outlook
 	giving    bool
 
+	redirections int // the function's, as the node last heard
+
 	router                  *route.Router
 	routes                  *route.Table // nil at first
 	entered, fromOtherSites uint64
@@ -84,11 +86,20 @@ func (d *deployment) setSource(from forkSource) {
 
 func (d *deployment) dropRetired() {
 	d.retired = slices.DeleteFunc(d.retired, func(s *snapshot) bool {
+		if s == d.newest {
+			return true
+		}
+		if slices.Contains(d.takeover.MayStart(), s) {
+			return false
+		}
 		if s == d.source.snapshot || slices.ContainsFunc(d.instances, func(in *instance) bool { return in.snapshot == s }) {
 			return false
 		}
 		if img := d.image(s); img != nil {
 			img.dropped = true
+			if d.takeover.Outpaced() && img.steering != nil {
+				img.discard()
+			}
 			d.tidy()
 		}
 		return true

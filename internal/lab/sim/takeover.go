@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/takeover"
 )
 
 // This file mirrors node's takeover.go and dispatch's withdraw.go.
@@ -22,6 +23,40 @@ func (d *deployment) serves() (snapshots []*snapshot) {
 	return snapshots
 }
 
+// followRelease takes in the function's record, before the node turns to its snapshot.
+func (d *deployment) followRelease() {
+	if d.redirections != d.fn.redirections {
+		d.redirections = d.fn.redirections
+		interim, ok := d.takeover.Interim()
+		if d.takeover.Redirected(); ok && !d.runs(interim) {
+			d.withdraw(interim, "its revision was withdrawn")
+		}
+	} else if d.newest != d.fn.published {
+		d.takeover.Replaced(d.age())
+	}
+}
+
+// orInterim returns what the pool is to fork from, given what the node has of the newest snapshot.
+func (d *deployment) orInterim(from forkSource) forkSource {
+	d.takeover.Follow(d.age(), d.newest, func(s *snapshot) takeover.Image {
+		img := d.image(s)
+		if img == nil {
+			return takeover.Image{Local: d.stores(s)}
+		}
+		return takeover.Image{Local: true, Whole: img.whole, Arriving: img.steering != nil && !img.standby, Arrived: 1 - img.missing()}
+	})
+	if s, ok := d.takeover.Interim(); ok {
+		return forkSource{snapshot: s, whole: true, mode: d.image(s).forkMode()}
+	}
+	return from
+}
+
+func (d *deployment) describeInHand(local *plan.Local) {
+	if s, ok := d.takeover.InHand(); ok {
+		local.Snapshot, local.Copy = s.id, plan.Arriving
+	}
+}
+
 func (d *deployment) endOverdue() {
 	for _, s := range d.takeover.Step(d.age(), d.serves(), func(s *snapshot) bool { return s == d.newest }) {
 		d.withdraw(s, "its revision was replaced too long ago")
@@ -29,6 +64,7 @@ func (d *deployment) endOverdue() {
 }
 
 func (d *deployment) withdraw(s *snapshot, why string) {
+	d.takeover.Stop(s)
 	if d.source.snapshot == s {
 		d.source = forkSource{}
 	}
@@ -55,21 +91,23 @@ func (d *deployment) loadSuccessor() {
 }
 
 func (d *deployment) fetchMain(feed source.Feed) error {
+	if _, busy := d.takeover.InHand(); busy {
+		return nil
+	}
 	err := d.fetch(d.newest, feed)
 	if !errors.Is(err, errNoMemory) {
 		return err
 	}
-	var others []*snapshot
-	var held float64
+	held := map[*snapshot]int64{}
 	for _, img := range d.images {
 		if img.snapshot.fn == d.fn && !img.idle() {
-			others, held = append(others, img.snapshot), held+img.snapshot.memoryBytes+float64(img.pins)*d.Costs.PrivateMB*1e6
+			held[img.snapshot] = int64(img.snapshot.memoryBytes + float64(img.pins)*d.Costs.PrivateMB*1e6)
 		}
 	}
 	free, idle := d.memory()
-	end, wait := d.takeover.MakeWay(d.age(), int64(d.newest.memoryBytes-free-idle), int64(held))
+	end, wait := d.takeover.MakeWay(d.age(), int64(d.newest.memoryBytes-free-idle), held)
 	for _, s := range d.serves() {
-		if end && slices.Contains(others, s) {
+		if end && held[s] > 0 {
 			d.withdraw(s, "the node has no memory for its image beside the main revision's")
 		}
 	}

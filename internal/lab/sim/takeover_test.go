@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -71,14 +73,58 @@ events:
 %[9]s`, seed, strings.ReplaceAll(fmt.Sprint(sites), " ", ", "), pick(r, 1100, 4096), nodes*4, nodes, nodes*10, end, end-scoredFor, &events)
 }
 
+// A versionWatch finds a node that serves a revision for too long after hearing of a later one, or goes back to an older one.
+type versionWatch struct {
+	nodes map[*deployment]*versionsOfNode
+	flaw  string
+}
+
+type versionsOfNode struct {
+	replacedAt []time.Duration // by version
+	started    map[*instance]bool
+	highest    int
+}
+
+func (v *versionWatch) look(w *world) {
+	if v.nodes == nil {
+		v.nodes = map[*deployment]*versionsOfNode{}
+	}
+	for n := range w.nodes {
+		d := n.deployments[0]
+		if v.nodes[d] == nil {
+			v.nodes[d] = &versionsOfNode{started: map[*instance]bool{}}
+		}
+		seen := v.nodes[d]
+		for len(seen.replacedAt) < d.newest.version {
+			seen.replacedAt = append(seen.replacedAt, w.now)
+		}
+		for _, in := range d.instances { // in the order of their starts
+			version := in.snapshot.version
+			if !seen.started[in] && version < seen.highest {
+				v.flaw = fmt.Sprintf("versions: %s started %s after version %d", n.name, in.snapshot.id, seen.highest)
+			}
+			seen.started[in], seen.highest = true, max(seen.highest, version)
+			if in.inService() && in.snapshot != d.newest && w.now > seen.replacedAt[version]+takeover.Limit+time.Second {
+				v.flaw = fmt.Sprintf("versions: %s served %s for %v after hearing of the next", n.name, in.snapshot.id, w.now-seen.replacedAt[version])
+			}
+		}
+	}
+}
+
+// interims lists the nodes that run a revision whose copy they finished after it was replaced.
+func interims(w *world) (nodes []*node) {
+	for n := range w.nodes {
+		if s, ok := n.deployments[0].takeover.Interim(); ok && n.deployments[0].runs(s) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
 // In the end every node serves the current release, which flawsOf checks. On the way none
 // serves a replaced one for longer than the limit. In a third of the runs a planner alone
 // loses the ledger throughout the releases.
 func TestRandomReleaseSchedules(t *testing.T) {
-	type spell struct {
-		d *deployment
-		s *snapshot
-	}
 	retiredFor := func(reason string) func(*world) bool {
 		return func(w *world) bool {
 			recent := w.events[max(0, len(w.events)-100):]
@@ -89,38 +135,27 @@ func TestRandomReleaseSchedules(t *testing.T) {
 		"a planner without the ledger": func(w *world) bool {
 			return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.lacksLedger && m.running() && m.node.agent.Planner() == m.name })
 		},
+		"an interim revision":          func(w *world) bool { return len(interims(w)) > 0 },
 		"a revision that made way":     retiredFor("no memory for its image"),
 		"a revision that went overdue": retiredFor("replaced too long ago"),
 	}
 	try := func(seed uint64, met map[string]bool) {
-		since, overdue := map[spell]time.Duration{}, ""
+		var versions versionWatch
 		var cutOff *machine
 		watch := func(w *world) bool {
 			if seed%3 == 0 && cutOff == nil {
 				cutOff = w.sites[int(seed/3)%len(w.sites)].machines[0]
 				w.loseLedger(cutOff, w.Scenario.Duration()-2*scoredFor*time.Second)
 			}
-			for n := range w.nodes {
-				d := n.deployments[0]
-				for _, in := range d.instances {
-					if !in.inService() || in.snapshot == d.newest {
-						continue
-					}
-					if first, known := since[spell{d, in.snapshot}]; !known {
-						since[spell{d, in.snapshot}] = w.now
-					} else if w.now > first+takeover.Limit+time.Second {
-						overdue = fmt.Sprintf("versions: %s served %s for %v after hearing of the next", n.name, in.snapshot.id, w.now-first)
-					}
-				}
-			}
+			versions.look(w)
 			return false
 		}
 		watched := map[string]func(*world) bool{"": watch}
 		maps.Copy(watched, wanted)
 		trySchedule(t, seed, releaseSchedule(seed), func(s *scenario.Scenario) []string {
 			found := flawsOf(t, Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()}, watched, met)
-			if overdue != "" {
-				found = append(found, overdue)
+			if versions.flaw != "" {
+				found = append(found, versions.flaw)
 			}
 			return found
 		})
@@ -159,10 +194,9 @@ func TestFleetTakesAReleaseThatItsPlannerCannotHearOf(t *testing.T) {
 	}
 }
 
-// A copy takes longer than the gap between two releases.
-func TestFleetKeepsSellingThoughReleasesOutpaceItsCopies(t *testing.T) {
-	bug := testenv.KnownBug(t, "J161")
-	text := `name: outpaced
+// outpaced is a fleet that gets a release every gap seconds until lastRelease. A copy takes 3,600/mbit seconds.
+func outpaced(t *testing.T, mbit, gap, lastRelease, end int) *world {
+	text := fmt.Sprintf(`name: outpaced
 fleet: {sites: [4, 4, 4], site_link_mbit: 10000, node_link_mbit: 10000, site_rtt_ms: [10, 20], node_rtt_ms: 0.2, link_slots: 16, instances_per_node: 4, node_memory_mb: 4096}
 functions:
   - name: first
@@ -174,24 +208,77 @@ functions:
     lookups: 20
     quota: 48
     start: {instances: 36, where: spread}
-    traffic: {rps: [[0, 300], [80, 300]], key_skew: 1.1, site_skew: 0, retry: {after_ms: 100, max: 2}}
+    traffic: {rps: [[0, 300], [%[1]d, 300]], key_skew: 1.1, site_skew: 0, retry: {after_ms: 100, max: 2}}
 deadline_ms: 1000
-score: [50, 80]
+score: [50, %[1]d]
 events:
-  - {at_s: 1, do: slow_link, target: all, mbit: 100}
-`
-	for at := 2; at < 75; at += 10 {
+  - {at_s: 1, do: slow_link, target: all, mbit: %d}
+`, end, mbit)
+	for at := 2; at <= lastRelease; at += gap {
 		text += fmt.Sprintf("  - {at_s: %d, do: publish, function: first}\n", at)
 	}
 	s, err := scenario.Parse("outpaced.yaml", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()})
+	return newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()})
+}
+
+func lostPercent(t *testing.T, w *world) float64 {
 	if err := w.play(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if lost := w.report().Functions["first"].LostPct; lost > maxLostAfterwards {
+	return w.report().Functions["first"].LostPct
+}
+
+// In each case a copy takes at most half of takeover.Limit, so two fit in it whenever the releases come.
+func TestFleetFinishesTheCopiesThatReleasesOvertake(t *testing.T) {
+	for _, c := range []struct{ mbit, gap int }{{200, 10}, {300, 10}, {200, 30}, {300, 3}, {1000, 3}} {
+		t.Run(fmt.Sprintf("%d Mbit every %d s", c.mbit, c.gap), func(t *testing.T) {
+			t.Parallel()
+			w := outpaced(t, c.mbit, c.gap, 94, 100)
+			var versions versionWatch
+			var lookAt time.Duration
+			w.overhear = func(*node, agent.Envelope) {
+				if w.now >= lookAt {
+					lookAt = w.now + 100*time.Millisecond
+					versions.look(w)
+				}
+			}
+			if lost := lostPercent(t, w); lost > 0.1 || versions.flaw != "" {
+				t.Errorf("%.2f%% of the buyers are lost; %s", lost, versions.flaw)
+			}
+		})
+	}
+}
+
+func TestNoNodeStartsTheCopyInHandAfterARollback(t *testing.T) {
+	w := outpaced(t, 300, 10, 12, 80)
+	var first *snapshot
+	inHand := map[*deployment]*snapshot{}
+	w.overhear = func(n *node, _ agent.Envelope) {
+		d, f := n.deployments[0], w.functions[0]
+		first = cmp.Or(first, f.published)
+		if s, ok := d.takeover.InHand(); ok {
+			inHand[d] = s
+			if f.redirections == 0 {
+				f.redirections++
+				f.setRecord(first, w.named[first.storedOn[0]], w.named[first.storedOn[1]])
+			}
+		}
+		if s := inHand[d]; s != nil && slices.Contains(d.serves(), s) {
+			t.Fatalf("%s started %s after the rollback", n.name, s.id)
+		}
+	}
+	if lost := lostPercent(t, w); len(inHand) == 0 || lost > 0.1 {
+		t.Errorf("%d nodes had a copy in hand, and %.2f%% of the buyers are lost", len(inHand), lost)
+	}
+}
+
+// A copy takes 36 s, and no order of copies can keep a node selling if one takes over 25.
+func TestFleetKeepsSellingThoughReleasesOutpaceItsCopies(t *testing.T) {
+	bug := testenv.KnownBug(t, "J161")
+	if lost := lostPercent(t, outpaced(t, 100, 10, 74, 80)); lost > maxLostAfterwards {
 		bug.Errorf("%.0f%% of the buyers are lost", lost)
 	}
 }

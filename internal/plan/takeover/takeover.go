@@ -20,14 +20,21 @@ const (
 	freeingTakes = 2 * time.Second
 )
 
-// A Tracker follows one function on one node. ID names a revision, and times are on any
-// one clock that starts at 0 or later. The zero value is ready for use.
+// A Tracker follows one function on one node. ID names a revision, or none if it is zero. Times
+// are on any one clock that starts at 0 or later. The zero value is ready for use.
 type Tracker[ID comparable] struct {
 	// StartTime is what the successor's instances take to start, if they are replicas.
 	StartTime time.Duration
 
 	withdrawnAt  map[ID]time.Duration
 	freeingUntil time.Duration
+
+	replacedAt time.Duration
+	newest     transfer[ID] // of the main revision
+	inHand     transfer[ID]
+	interim    ID
+	wasted     time.Duration // on copies that were overtaken
+	cramped    bool          // the node lacks the memory to serve one image while it copies the next
 }
 
 // Limit is the package's, and time for replicas to start on a busy node.
@@ -36,20 +43,30 @@ func (t *Tracker[ID]) Limit() time.Duration { return Limit + 2*t.StartTime }
 // Step compares the revisions that the node serves with those that have a share of the
 // traffic. It returns the ones that must stop now.
 func (t *Tracker[ID]) Step(now time.Duration, served []ID, hasShare func(ID) bool) (overdue []ID) {
+	for _, id := range t.MayStart() {
+		if !slices.Contains(served, id) {
+			served = append(slices.Clip(served), id)
+		}
+	}
 	maps.DeleteFunc(t.withdrawnAt, func(id ID, _ time.Duration) bool { return hasShare(id) || !slices.Contains(served, id) })
 	for _, id := range served {
 		since, known := t.withdrawnAt[id]
 		switch {
 		case hasShare(id):
-		case !known && t.withdrawnAt == nil:
-			t.withdrawnAt = map[ID]time.Duration{id: now}
 		case !known:
-			t.withdrawnAt[id] = now
+			t.noteWithdrawn(now, id)
 		case now >= since+t.Limit():
 			overdue = append(overdue, id)
 		}
 	}
 	return overdue
+}
+
+func (t *Tracker[ID]) noteWithdrawn(now time.Duration, id ID) {
+	if t.withdrawnAt == nil {
+		t.withdrawnAt = map[ID]time.Duration{}
+	}
+	t.withdrawnAt[id] = now
 }
 
 // Urgent reports whether the successor's image can wait no longer.
@@ -59,15 +76,22 @@ func (t *Tracker[ID]) Urgent(now time.Duration) bool {
 			return true
 		}
 	}
-	return false
+	return len(t.MayStart()) > 0
 }
 
 // MakeWay is for an image that lacks shortBy bytes of memory, while the function's other
 // revisions hold some. They end if that is enough; otherwise they may as well serve on.
 // The image is worth asking for again soon while wait is true.
-func (t *Tracker[ID]) MakeWay(now time.Duration, shortBy, othersHold int64) (end, wait bool) {
+func (t *Tracker[ID]) MakeWay(now time.Duration, shortBy int64, held map[ID]int64) (end, wait bool) {
+	var othersHold int64
+	for _, bytes := range held {
+		othersHold += bytes
+	}
+	if interim, ok := t.Interim(); ok && othersHold-held[interim] >= shortBy {
+		return false, true // the interim revision is about to free the older ones' memory
+	}
 	if end = othersHold > 0 && othersHold >= shortBy; end {
-		t.freeingUntil = now + freeingTakes
+		t.freeingUntil, t.cramped = now+freeingTakes, true
 	}
 	return end, now < t.freeingUntil
 }
