@@ -16,6 +16,8 @@ Read these first, in this order. A decision that no longer holds is marked as su
 - [tree](tree.md): the shape of the fork tree, so that no link carries an image twice or waits for a whole one
 - [pulling](pulling.md): chunks are asked of several parents, so that no copy waits for a slow edge
 - [scaling-signal](scaling-signal.md): what to scale on, when seconds are too slow and milliseconds are noise
+- [open-requests](open-requests.md): sizing by the requests that have not ended yet
+- [slow-starts](slow-starts.md): planning for replicas, whose starts take seconds
 - [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
 - [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
 - [standby](standby.md): which images idle memory holds, and how they get there

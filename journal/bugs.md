@@ -371,3 +371,4 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [CPU time](bug-cpu-time-ran-backwards.md): a clone's CPU time ran backwards (closed for the C library's calls)
 - [pidfd](bug-pidfd-of-a-child.md): a Go server with a child process could not be checkpointed
 - [Reserved addresses](bug-reserved-addresses-not-restored.md): a server that reserved more addresses than the machine has memory could not be restored
+- [Rolling restart](bug-rolling-restart-refused-orders.md): a rolling restart refused orders beside free room
