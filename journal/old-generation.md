@@ -60,11 +60,14 @@ The second row also lacks the edits that watched channels and locks, and their s
 A cycle of that clone stops the world for 0.1 to 0.9 ms, and marks for 30 to 55 ms of that machine's clock, in slices, once in 3,700 requests. By then 23 MB of offers have been written to.
 Reading the page map was 1.6% of the worker's time. `PAGEMAP_SCAN` might halve that, but needs Linux 6.7, and was not tried.
 
+`onsale-16 --standby on` was not run with these measurements. It needs all 32 cores, and the machine was never quiet.
+
 ## Tests
 
 `TestCollectorAgreesWithAModel` sends seeded commands to a guest with 17 kinds of container, all made before the snapshot. It puts, swaps and reads nodes, sets finalizers, cleanups, weak pointers and pins
 on old objects, and uses `unique` and `sync.Pool`. The model is in the test's process. Freed memory is overwritten. It runs in a clone before and after the thaw, in a lazy clone, while the kernel reclaims pages,
 after three refreshes, and in a replica. With the scan of written pages taken out it fails in the first or second request, and that is a test too.
+It also passed once in a lazy clone of a dense image, and with two more seeds at 400 requests a stretch, where the default is 60.
 
 Each of these faults was then put in by itself, and a test failed for it.
 
