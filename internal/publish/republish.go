@@ -83,6 +83,7 @@ type attempts struct {
 	cause string
 	began time.Time // when this node first saw that cause
 	heard time.Time // when a node with an earlier turn last answered
+	unfit bool      // this node could not run the snapshot then
 	due   time.Time
 	pause time.Duration
 }
@@ -100,6 +101,12 @@ func (p *Publisher) attend(ctx context.Context, function string, number int64) {
 		if n.cause != tried.cause {
 			p.failures.set(failed, nil)
 			tried = attempts{cause: n.cause, began: time.Now(), heard: time.Now()}
+			select {
+			case fit := <-p.Fit(n.revision.Snapshot):
+				tried.unfit = fit.Err != nil
+			case <-ctx.Done():
+				return
+			}
 		}
 		if time.Now().Before(tried.due) || !p.hasTurn(ctx, n.revision, &tried) {
 			continue
@@ -114,6 +121,8 @@ func (p *Publisher) attend(ctx context.Context, function string, number int64) {
 // hasTurn prefers the node that took the snapshot, since a node with a newer processor
 // would make one that fits fewer. The nodes that store it step in, one after the other:
 // when those before are silent, or have had a warm-up's time each. One that answers may lack room on its disk, or etcd.
+//
+// A node that cannot run the snapshot, as after an upgrade of its packages, goes after them all. Its own might fit no other node.
 func (p *Publisher) hasTurn(ctx context.Context, r catalog.Revision, tried *attempts) bool {
 	taker := r.Spec.Start.Node
 	if r.Spec.Holds != nil {
@@ -121,6 +130,9 @@ func (p *Publisher) hasTurn(ctx context.Context, r catalog.Revision, tried *atte
 	}
 	order := append([]string{taker}, slices.DeleteFunc(slices.Clone(r.Stored), func(node string) bool { return node == taker })...)
 	turn := slices.Index(order, p.config.Name)
+	if turn >= 0 && tried.unfit {
+		return time.Since(tried.began) > time.Duration(len(order)+turn)*r.Spec.WarmupTimeout
+	}
 	if turn <= 0 {
 		return turn == 0
 	}

@@ -40,6 +40,13 @@ func TestRotationBeginsAnewOnceTheLastOldNodeIsUpgraded(t *testing.T) {
 type starter struct {
 	runtime.Runtime
 	asked *atomic.Bool
+	unfit error
+}
+
+func (s starter) Fit(snapshot.Manifest) <-chan runtime.Fit {
+	answer := make(chan runtime.Fit, 1)
+	answer <- runtime.Fit{Err: s.unfit}
+	return answer
 }
 
 func (s starter) Artifact(context.Context, *image.Image) ([]byte, error) {
@@ -72,6 +79,34 @@ func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The node that took the snapshot has had its packages upgraded since.
+func TestNodeThatCannotRunASnapshotIsTheLastToRenewIt(t *testing.T) {
+	t.Parallel()
+	f := newPatientFleet(t, "b1", "a1")
+	upgraded, other := f["a1"], f["b1"]
+	fn := manifest.NewCloned("shop")
+	fn.WarmupTimeout, fn.Clone.MaxAge = time.Second, time.Hour
+	fn.Start = manifest.Start{At: time.Now().Add(-45 * time.Minute), Node: "a1"}
+	_, err := upgraded.publish(t.Context(), fn, upgraded.save(t), catalog.Rollout{}, ignoreProgress)
+	must(t, err)
+
+	var upgradedAsked atomic.Bool
+	upgraded.config.Runtime = starter{asked: &upgradedAsked, unfit: errors.New("another python3")}
+	other.config.Runtime = starter{asked: new(atomic.Bool)}
+	began := time.Now()
+	other.run(t)
+	upgraded.run(t)
+	eventually(t, func() error {
+		if !upgradedAsked.Load() {
+			return errors.New("it never steps in, though the other node renews nothing")
+		}
+		return nil
+	})
+	if waited := time.Since(began); waited < 2*fn.WarmupTimeout {
+		t.Errorf("it began after %v, before the other node's turn had ended", waited)
+	}
 }
 
 // A node decides on the catalog that it has, and may then wait many seconds for etcd.
