@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
@@ -73,6 +75,13 @@ func startEcho(t *testing.T, config local.Config, on string) *local.Cluster {
 	clustertest.Deploy(t, cluster, fn, module, on)
 	_, err := cluster.Client().Scale(t.Context(), trial.Hold("echo", 1, on))
 	must(t, err)
+	status, err := cluster.Node(on).Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+	must(t, err)
+	for _, in := range status.Instances {
+		if in.Mode == event.ModeCold {
+			t.Fatalf("instance %s is no clone", in.Id)
+		}
+	}
 	return cluster
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/power"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -73,7 +74,8 @@ type Trial struct {
 	watcher  *watcher
 	verdict  func() check.Verdict
 
-	versionOf sync.Map // each snapshot's data version
+	versionOf  sync.Map // each snapshot's data version
+	onlyClones sync.Map // the snapshots that are cloned and never expire
 
 	mu         sync.Mutex // guards the rest
 	versions   map[string]uint64
@@ -189,6 +191,9 @@ func (tr *Trial) deploy(name string, percent *int32, progress func(step string, 
 	began := time.Now()
 	published, err := tr.Client(via...).DeployShare(tr.t.Context(), fn, module, percent, progress)
 	tr.versionOf.Store(published.GetSnapshot(), version)
+	if _, expires := fn.Expiry(); fn.Cloned() && !expires {
+		tr.onlyClones.Store(published.GetSnapshot(), true)
+	}
 	tr.checker.Deploy(check.Deploy{Function: name, Version: version, Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	return published, err
 }
@@ -250,6 +255,11 @@ func (tr *Trial) judge() check.Verdict {
 	for _, n := range tr.Nodes {
 		if !n.Running() && !tr.checker.Down(n.Name) {
 			tr.t.Errorf("%s exited by itself", n.Name)
+		}
+	}
+	for _, started := range tr.Events(event.InstanceStarted) {
+		if _, cloned := tr.onlyClones.Load(started.Event.Snapshot); cloned && started.Event.Mode == event.ModeCold {
+			tr.t.Errorf("instance %s of %s was a replica, and should have been a clone", started.Event.Instance, started.Event.Function)
 		}
 	}
 	if tr.t.Failed() {

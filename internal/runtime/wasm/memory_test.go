@@ -28,7 +28,11 @@ func TestInstanceGrowsByAskingItsNodeAndEndsInGoodOrderNearItsLimit(t *testing.T
 		spec.Grow = func(bytes int64) bool { granted.Add(bytes); return true }
 		r, log := loggedRuntime(t)
 		instance := startOn(t, r, spec)
-		if private := privateMB(t, instance.PID()); private > 16 && !raceDetector {
+		mostMB := 16.0
+		if fn.Cloned() {
+			mostMB = 10
+		}
+		if private := privateMB(t, instance.PID()); private > mostMB && !raceDetector {
 			t.Errorf("a fresh instance holds %.1f MB of its own", private)
 		}
 		want := placeOrders(t, instance, 3)

@@ -35,6 +35,20 @@ func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
 	}
 }
 
+// The handler returns as soon as its context ends, so the instance goes on.
+func TestTimeoutOfAHandlerThatReturnsCostsNoOtherRequestsWork(t *testing.T) {
+	u := newUpstream(t)
+	s := u.subject(t, "")
+	s.fn.Timeout = time.Second
+	clone := s.clone(t)
+	get(t, clone, "/after?ms=2000&url="+u.URL+"/receipt")
+	timeOut(t, clone, "/hang-up")
+	get(t, clone, "/")
+	if cutOff, calls := stop(t, clone), u.take(); !slices.Equal(calls, []string{"/receipt"}) || cutOff != "" {
+		t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
+	}
+}
+
 func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 	r, log := loggedRuntime(t)
 	s := newUpstream(t).subject(t, "basket of a great age")

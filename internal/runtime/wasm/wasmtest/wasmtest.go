@@ -98,6 +98,9 @@ func (g *guest) get(t testing.TB) (manifest.Function, []byte) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if !fn.Cloned() {
+		t.Fatalf("%s must say clone:, or the tests of forks would run replicas", dir)
+	}
 	g.once.Do(func() { g.module, g.err = wasm.Build(context.Background(), dir, fn) })
 	if g.err != nil {
 		t.Fatal(g.err)
