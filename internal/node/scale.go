@@ -200,6 +200,7 @@ func (l *loop) publishHolds() {
 func (s *scaleOuts) check() {
 	s.watches = slices.DeleteFunc(s.watches, func(w *watch) bool {
 		f := s.function(w.request.Function)
+		w.Stands = s.agent.Stands(w.Hold)
 		ending, ended := w.Check(s.now(), f.outlook)
 		if !ended {
 			s.agent.Renew(s.now(), w.Hold)

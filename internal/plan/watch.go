@@ -12,6 +12,8 @@ type Watch struct {
 	Hold     Hold
 	Quota    int
 	Deadline time.Duration
+	// Stands says that the hold is Unordered and that no request is known to be later. A higher Order then does not replace it.
+	Stands bool
 
 	outlook   Outlook
 	fullSince time.Duration // when the fleet came to have all that it can get; 0 if it has not
@@ -52,7 +54,7 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 		end.Failure = fmt.Sprintf("the function's quota is %d; raise it in the manifest and deploy again", w.Quota)
 	case o.FleetReady >= min(wanted, w.Quota) && now < w.Deadline:
 		return end, false // their nodes will soon confirm them, or be missed
-	case o.HoldOrder > w.Hold.Order:
+	case o.HoldOrder > w.Hold.Order && !w.Stands:
 		end.Failure = "a newer scale request replaced this one"
 	case full && o.NoSpare && confirmed+o.Uneven >= wanted:
 		end.Ready = confirmed + o.Uneven

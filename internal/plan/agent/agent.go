@@ -118,6 +118,11 @@ func (a *Agent) Holds(now time.Duration, function string) []plan.Hold {
 	return nil
 }
 
+// Stands reports whether a hold is Unordered, and no request is known to have replaced it.
+func (a *Agent) Stands(hold plan.Hold) bool {
+	return hold.Unordered && !a.holds.byFunction[hold.Function].replaced.Has(hold)
+}
+
 // HoldsHeardBy returns what a request replaces that was given at that time or later.
 func (a *Agent) HoldsHeardBy(then time.Duration, function string) plan.Earlier {
 	return a.holds.heardBy(then, function)

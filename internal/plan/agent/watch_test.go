@@ -154,3 +154,33 @@ func TestFailedScaleRequestGivesTheTrueReason(t *testing.T) {
 		}
 	}
 }
+
+// As after a cut: the request of the node that lacked etcd has the lower order, and may have been given later.
+func TestRequestThatStillHoldsIsNotSaidToBeReplaced(t *testing.T) {
+	for _, c := range []struct {
+		replaces plan.Earlier
+		want     plan.Ending
+	}{
+		{want: plan.Ending{Ready: 6}},
+		{replaces: plan.Earlier{Orders: []int64{1}}, want: plan.Ending{Ready: 2, Failure: "a newer scale request replaced this one"}},
+	} {
+		w := newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+			{Key: "sites", Vals: []string{"2"}}, {Key: "holders", Vals: []string{"a0"}}, {Key: "quota", Vals: []string{"8"}},
+		}})
+		higher := plan.Hold{Function: "f", Order: 2, Instances: 2, Remaining: time.Hour, Sequence: plan.Sequence{Replaces: c.replaces}}
+		w.node("a0").Hold(w.now, higher)
+		w.run(5 * time.Second)
+		asked, hold := w.node("a1"), plan.Hold{Function: "f", Order: 1, Instances: 6, Remaining: time.Hour}
+		hold.Unordered = true
+		asked.Hold(w.now, hold)
+		watch := plan.Watch{Hold: hold, Quota: 8, Deadline: w.now + 28*time.Second}
+		var end plan.Ending
+		for ended := false; !ended; w.run(time.Millisecond) {
+			watch.Stands = asked.Stands(hold)
+			end, ended = watch.Check(w.now, asked.outlook)
+		}
+		if end != c.want {
+			t.Errorf("the request ended as %+v; want %+v", end, c.want)
+		}
+	}
+}
