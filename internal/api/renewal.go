@@ -17,13 +17,21 @@ func (c census) renewalTrouble(r catalog.Revision) string {
 	if !c.now.Before(expiry) {
 		effect = "it is past its max_age, so new instances are replicas, which start more slowly"
 	}
-	for _, node := range c.status.Nodes {
-		if why := node.RepublishFailures[r.Snapshot.ID().String()]; why != "" {
-			return fmt.Sprintf("could not be renewed, and %s. On %s: %s", effect, node.Name, why)
-		}
+	if failure := c.republishFailure(r); failure != "" {
+		return fmt.Sprintf("could not be renewed, and %s. On %s", effect, failure)
 	}
 	if r.Age().Overdue(c.now) || !c.now.Before(expiry) {
 		return "has not been renewed yet, and " + effect
+	}
+	return ""
+}
+
+// republishFailure names a node whose last attempt to replace the revision's snapshot failed, and says why.
+func (c census) republishFailure(r catalog.Revision) string {
+	for _, node := range c.status.Nodes {
+		if why := node.RepublishFailures[r.Snapshot.ID().String()]; why != "" {
+			return node.Name + ": " + why
+		}
 	}
 	return ""
 }

@@ -50,11 +50,15 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 				add(false, "revision %d of %s %s", r.Number, name, trouble)
 			}
 			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
-				cure := "a new snapshot is on its way, unless `forktree events` says that it failed"
+				cure := "a new snapshot is on its way"
 				if fn.Canary.Revision != 0 {
 					cure = "it gets a new snapshot once the traffic is no longer split"
 				}
-				add(true, "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
+				failure := c.republishFailure(r)
+				if failure != "" {
+					cure = "it got no new snapshot on " + failure
+				}
+				add(failure == "", "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
 			}
 		}
 		ready, wanted := c.count(name, func(i *apiv1.Instance) bool { return i.Ready }), minimum(fn, c.now)

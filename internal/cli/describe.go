@@ -42,7 +42,7 @@ type requestCounts struct {
 
 func summarize(status *apiv1.StatusResponse, fn *apiv1.Function) (summary, error) {
 	s := summary{
-		Name: fn.Name, Snapshot: fn.Snapshot, MemoryBytes: fn.MemoryBytes, WireBytes: fn.WireBytes,
+		Name: fn.Name, Snapshot: fn.Snapshot, MemoryBytes: memoryOf(fn), WireBytes: fn.WireBytes,
 		StoredOn: fn.StoredOn, ByNode: map[string]int{},
 	}
 	answers := map[string]bool{}

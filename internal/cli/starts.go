@@ -16,6 +16,14 @@ func specOf(published *apiv1.Function) (fn manifest.Function) {
 	return fn
 }
 
+// memoryOf is the memory that a function's clones share, or that each of its replicas starts with.
+func memoryOf(published *apiv1.Function) int64 {
+	if fn := specOf(published); !fn.Cloned() && fn.Start.Bytes > 0 {
+		return fn.Start.Bytes
+	}
+	return published.MemoryBytes
+}
+
 // describeStart says how a new revision's instances come about, and what the other way would change.
 func describeStart(fn manifest.Function) string {
 	cost := fmt.Sprintf("in %.1f s and %s", fn.Start.Took.Seconds(), megabytes(fn.Start.Bytes))

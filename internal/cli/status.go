@@ -127,7 +127,7 @@ func printFunctions(w io.Writer, status *apiv1.StatusResponse) {
 	defer table.Flush()
 	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tQUOTA\tSTORED ON")
 	for _, fn := range status.Functions {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", fn.Name, shortID(fn.Snapshot), megabytes(fn.MemoryBytes),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", fn.Name, shortID(fn.Snapshot), megabytes(memoryOf(fn)),
 			instances[fn.Name], fn.Quota, strings.Join(fn.StoredOn, ", "))
 	}
 }

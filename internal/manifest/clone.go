@@ -87,7 +87,7 @@ func (a age) decode(key string, node *yaml.Node) error {
 	if node.Value == "never" {
 		*a.value = Never
 	} else if node.Decode(a.value) != nil || *a.value == Never {
-		return &settingError{key, "must be a time with its unit, such as 30m or 1h, or never"}
+		return &settingError{key, "must be a time with its unit, such as 30m or 48h, or never; there is no unit above h"}
 	}
 	return nil
 }

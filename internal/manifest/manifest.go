@@ -139,7 +139,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 	if stored.Clone != nil {
 		f.Clone = *stored.Clone
 	} else {
-		f.Clone = f.impliedCloning()
+		f.Clone, f.KeepsReplica = f.impliedCloning(), true
 	}
 	return nil
 }

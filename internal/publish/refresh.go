@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -86,6 +87,15 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 		return catalog.Function{}, fmt.Errorf("reading the function's files from its snapshot: %w", err)
 	}
 	m, err := p.start(ctx, &r.Spec, artifact, progress)
+	if _, refused := errors.AsType[preflight.Finding](err); refused && r.Spec.Clone.Mode == manifest.CloneImplied {
+		// Its manifest cannot be amended here, and must not keep it on a former password or on old prices.
+		warning := fmt.Sprintf("revision %d was cloned before `clone:` existed, and does not meet its rules, so it now runs as replicas. "+
+			"To have clones again, deploy it with `clone:`", r.Number)
+		p.config.Log.Warn(warning, "function", r.Spec.Name)
+		runtime.Warner(func(step string) { progress(step, 0, 0) })(warning)
+		r.Spec.Clone = manifest.Cloning{}
+		m, err = p.start(ctx, &r.Spec, artifact, progress)
+	}
 	if err != nil {
 		return catalog.Function{}, err
 	}

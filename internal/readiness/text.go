@@ -7,7 +7,7 @@ import (
 )
 
 var limitWords = map[Limit]string{
-	NoRoom:     "the nodes that can run it have no more room or memory",
+	NoRoom:     "the nodes that can run it have no more room or memory, or fail to start it",
 	Stranded:   "nodes that do not answer hold the rest of the quota",
 	LedgerDown: "the rest of the quota cannot move to where there is room, since etcd does not answer",
 	NoSnapshot: "no node that answers has the snapshot",
