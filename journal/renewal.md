@@ -36,8 +36,9 @@ The node that took the snapshot renews it, and the nodes that store it step in a
 tries is at most an eighth of the age. `status` fails from the first failure, with its cause, or when a renewal is late and nobody has said why.
 Past the age new instances are replicas, so a failure costs time only.
 
-Unused stored copies had ten minutes' grace, meant for deploys under way. With an age of 20 s that is sixty images on two disks, so a copy that
-has been published and replaced now gets one minute.
+Unused stored copies had ten minutes' grace, meant for deploys under way. With an age of 20 s that is sixty images on two disks, so a replaced
+copy gets four times its `max_age`, from one minute to those ten. The first version gave every replaced copy one minute, which broke the
+backup recipe: that counts on the ten minutes between saving the catalog and copying the files.
 
 **A wrong test.** The first test of a dead renewer killed the node straight after the deploy, and then got 429 for 90 s although the snapshot had
 been renewed. All the function's rights were still on that node, which is the known price of running without fencing.

@@ -60,7 +60,7 @@ func (p *Publisher) HandOver(ctx context.Context) error {
 				continue
 			}
 			moves.Go(func() error {
-				if err := p.handOver(ctx, duty{name, id}, laneOf(revision.Snapshot)); err != nil {
+				if err := p.handOver(ctx, duty{function: name, snapshot: id}, laneOf(revision.Snapshot)); err != nil {
 					return fmt.Errorf("revision %d of %s: %w", revision.Number, name, err)
 				}
 				return nil

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/image"
@@ -47,6 +48,15 @@ func TestOnlyARevisionFromBeforeTheContractBecomesReplicasWhenItsRefreshIsRefuse
 		warned := strings.Contains(said.String(), "warning: revision 1 was cloned before")
 		if becomesReplicas != (err == nil) || becomesReplicas != warned || err == nil && (published.Main != 2 || published.Spec.Cloned()) {
 			t.Errorf("with clone %q, revision %d is %+v, after %q: %v", mode, published.Main, published.Spec.Clone, &said, err)
+		}
+	}
+}
+
+func TestReplacedCopyOutlastsABackupUnlessRenewalsWouldFillTheDisk(t *testing.T) {
+	const minute = time.Minute
+	for maxAge, want := range map[time.Duration]time.Duration{manifest.Never: 10 * minute, time.Hour: 10 * minute, minute: 4 * minute, time.Second: minute} {
+		if got := (duty{maxAge: maxAge}).graceAfterwards(defaultTiming.grace); got != want {
+			t.Errorf("with a max_age of %v it stays for %v", maxAge, got)
 		}
 	}
 }

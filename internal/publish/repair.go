@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -13,6 +15,16 @@ import (
 type duty struct {
 	function string
 	snapshot snapshot.ID
+	maxAge   time.Duration
+}
+
+// graceAfterwards is how long the copy stays once nothing refers to it, for the sake of a backup that is under way.
+// Renewals every few seconds would fill the disk in the usual time.
+func (d duty) graceAfterwards(usual time.Duration) time.Duration {
+	if d.maxAge == manifest.Never {
+		return usual
+	}
+	return min(max(4*d.maxAge, usual/10), usual)
 }
 
 // repair runs a keeper for each of the node's duties, for as long as it lasts.
@@ -26,7 +38,7 @@ func (p *Publisher) repair(ctx context.Context) {
 		for d, stop := range running {
 			if !slices.Contains(duties, d) {
 				stop()
-				p.shelf.age(d.snapshot, p.timing.grace-p.timing.grace/10)
+				p.shelf.age(d.snapshot, p.timing.grace-d.graceAfterwards(p.timing.grace))
 				delete(running, d)
 			}
 		}
@@ -55,7 +67,7 @@ func (p *Publisher) duties() (duties []duty) {
 	for name, fn := range p.config.Catalog.View().Functions {
 		for _, revision := range fn.Revisions() {
 			if id := revision.Snapshot.ID(); slices.Contains(revision.Stored, p.config.Name) || slices.Contains(held, id) {
-				duties = append(duties, duty{name, id})
+				duties = append(duties, duty{name, id, revision.Spec.Clone.MaxAge})
 			}
 		}
 	}

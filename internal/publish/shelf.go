@@ -145,8 +145,7 @@ func (s *shelf) ensure(ctx context.Context, m snapshot.Manifest, sources []strin
 	return damage, nil
 }
 
-// age makes a copy count as last wanted so long ago. That is for one that has been published, and so needs little of
-// the grace that deploys get. Frequent renewals would otherwise fill the disk.
+// age makes a copy count as last wanted so long ago.
 func (s *shelf) age(id snapshot.ID, by time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
