@@ -141,13 +141,26 @@ func (w *warmup) watchTimers(ctx context.Context, trial preflight.Trial) (runtim
 func (in *instance) makeTimersDue() {
 	const long, longest = 32 * time.Hour, 400 * 24 * time.Hour // a daily timer is due after each, and a yearly one in the end
 	for _, step := range []time.Duration{0, long, long, long, longest, long} {
-		if _, err := in.order(time.Now().Add(leastStartTime), 0, wire.Skip, encodeDuration(step)); err != nil {
-			return
-		}
-		if busy, err := in.rest(hostcall.CatchUpLimit); err != nil || busy != "" {
+		if !in.skip(step) {
 			return
 		}
 	}
+	const laterRounds, patience = 64, 2 * time.Second // for a loop that counts its ticks, and calls on only some
+	began := time.Now()
+	for range laterRounds {
+		if time.Since(began) > patience || !in.skip(long) {
+			return
+		}
+	}
+}
+
+// skip moves the clocks ahead, and reports whether the instance then came to rest.
+func (in *instance) skip(step time.Duration) bool {
+	if _, err := in.order(time.Now().Add(leastStartTime), 0, wire.Skip, encodeDuration(step)); err != nil {
+		return false
+	}
+	busy, err := in.rest(hostcall.CatchUpLimit)
+	return err == nil && busy == ""
 }
 
 // findHotMemory sees which memory a new clone needs first.

@@ -445,6 +445,16 @@ func TestBackgroundCallsMustBeListed(t *testing.T) {
 	}
 }
 
+func TestCallOnALaterRoundIsFoundAtDeploy(t *testing.T) {
+	u := newUpstream(t)
+	fn, module := u.function(t, "tenth")
+	fn.BackgroundHosts = nil
+	wantWarmError(t, t.Context(), fn, module, "background_hosts")
+	if calls := u.take(); len(calls) > 0 {
+		t.Errorf("the trial's calls were not held back: %q", calls)
+	}
+}
+
 func TestHookThatDiesOfAHeldCallHidesNoLoopsCall(t *testing.T) {
 	u, other := newUpstream(t), newUpstream(t)
 	fn, module := u.function(t, "hook that exits beside another loop")

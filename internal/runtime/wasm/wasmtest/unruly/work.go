@@ -190,6 +190,14 @@ func startBackground(kind, url string) {
 				report()
 			}
 		})
+	case "tenth":
+		rounds := 0
+		forever(tick(time.Hour), func() {
+			rounds++
+			if rounds%10 == 0 {
+				reload()
+			}
+		})
 	case "daily":
 		forever(tick(24*time.Hour), reload)
 	case "batch":
