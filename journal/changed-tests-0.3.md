@@ -1,0 +1,65 @@
+# The tests that changed for 0.3, read by someone who did not change them
+
+Replicas and the clone contract deleted several hundred tests and rewrote many more. A changed test must be as strict as the one
+that it replaces, so the changes since c10dbb62 were read against the old versions. The tests that were deleted with the guessing
+were judged by their names and their successors, and not line by line.
+
+## Fault tests
+
+No limit, timing, workload or seed changed in `test/faults`, in `lab/check`, or in the planner's text scenarios. The checkout examples
+gained only `clone: true`. Every manifest file in the repository says `clone:`, and no test of forks, pagers or the wall had become one of replicas.
+
+## Weaker without need, and restored
+
+| What was lost | Now |
+|---|---|
+| `TestCallOnALaterRoundIsFoundAtDeploy` went, and so did the check. A Go loop that calls on every tenth tick passed the deploy with no `background_hosts`. That check reports what it saw, so it should have stayed. | The trial again makes up to 64 later rounds, for 2 s at most. The test is back, and failed before that. |
+| A fresh Go clone could hold 10 MB of its own. The successor allowed 16, to suit replicas. | 10 for clones. |
+| `TestTimeoutCostsNoOtherRequestsWork` changed to a handler that never returns, since one that returns no longer ends its instance. The old case had no test. | `TestTimeoutOfAHandlerThatReturnsCostsNoOtherRequestsWork` has the old workload and times. |
+| `test/faults`, `test/ops` and `test/netns` ran clones, but few of their tests asserted it. | A trial fails if a snapshot that never expires gives a replica. `wasmtest` refuses a guest without `clone:`, and `startEcho` checks its instance. |
+
+## As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `TestFrozenNodeHoldsNoLocksBehindAPooler` | It looked at a setting. Now the server must really end the transaction. |
+| J960, J965, J978, J861, J264 | Expected failures that now assert the right value. J965 also has a test on a running cluster. |
+| `TestChoose` | One voter may now become three, so that refusal goes. Four cases and the opposite refusal replace it. |
+| The PROXY case with no header | It is now refused, in a test of its own. The forged fields moved to `PROXY UNKNOWN`. |
+| `TestAHostCannotForgeAClient` | The quoted Host now gets 400, which another test asserts. Quoting is still tried, through `X-Forwarded-Host`. |
+| `TestBadGuestCostsOneRequestAndOneInstance` | It sets a short `grace`, which a handler now gets after its timeout. The assertions are the same. |
+| `TestOneRequestCannotPassTheNodesMemoryLimit` | Garbage is collected now, so the memory is kept. 1.5 GB in place of 1.9 is nearer the same 512 MB limit, and the cause is still asserted. |
+| `TestFuzzedSharedMemoryMatchesItsModel` | The allowance fell from 40% to 25%. |
+| J200 | It asserts the exact error. PHP runs in three ways, and a hidden request must not run. |
+| J7, J160, J743 | An expected failure could not fail. Each now asserts what holds under the stated assumption. |
+| `TestRandomReleaseSchedules` | The time counts from hearing of a release, and no node may go back to an older one. J161's scenario is unchanged. |
+| `test/conformance`, `test/servers`, `test/images` | They run clones as before, and replicas too. |
+
+## Gone with their feature
+
+- **Rebirth and the guessing.** `TestProgramsOfTheKnownIssuesAsReplicasAndClones`, `TestProgramsThatMisledTheOldChecks` and the recipes' tests
+  succeed them. They judge by what the host received or the instance answered.
+- **J101, J975, J977.** Their set-ups are refused now, and the refusals are tested. Nothing tests a lone voter on an old disk whose only
+  witness missed a release. That is an assumption of the promise, for clusters that already have a lone voter or accept one.
+- **Peers of 0.1, and the import `sql`.** Such nodes are kept out, and such modules refused.
+
+## Weaker, because the product promises less
+
+- `TestDeploySaysWhatEveryCloneWouldDo` lost the calls that come 3 s or 8 s after their timer, and the id that two clones send from a buffer.
+  A server's trial watches for 1 s after rest. Such a call is in every clone, and no deploy says so.
+- A clone whose overdue reload fails, hangs or pauses first now serves, with data up to `max_age` old.
+- A batch that needs a second round or a retry is lost at a stop unless `OnFlush` sends it.
+- A timer beyond the grace is logged, and no longer counts as work that was cut off.
+- A Go instance gives a large request's memory back once it is idle, and not before it answers.
+- A server other than PHP's own that states no length gets 502 for a body that looks like HTTP.
+
+## Renewal, read for lost data and wrong answers
+
+The age is checked again as each instance is started, so a source that the pool keeps past its time gives replicas. The catalog's rules had no
+test of their own; `catalog/renewal_test.go` now shows that a renewal undoes and overtakes no command, needs two copies, and that neither it nor
+a rotation brings back a deleted function. None of those found a fault, nor did reading the two runtimes' replicas.
+
+One fault cost capacity. A node whose packages or kernel had been upgraded could no longer run a snapshot, and still renewed it first. The new one
+could then fit that node alone, with no command given. Such a node now goes last (`TestNodeThatCannotRunASnapshotIsTheLastToRenewIt`). This is not
+the whole kind: a node with a later CRIU still fits the old snapshot, and an unfit node still steps in if the others fail. Closing it takes
+asking the other nodes about the new snapshot before it is published.
