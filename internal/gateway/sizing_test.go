@@ -112,7 +112,8 @@ func newPlannedFleet(t *testing.T, img *image.Image, l layout) *plannedFleet {
 			Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 		}, "f")
 		t.Cleanup(pool.Close)
-		pool.SetSource(snapshot.ID{}, &dispatch.Source{Function: spec, Whole: true, Concurrency: 1, CostlyForks: true, Cold: l.cold, StartTime: l.start})
+		source := &dispatch.Source{Function: spec, Whole: true, Concurrency: 1, CostlyForks: true, Cold: l.cold, StartTime: l.start}
+		pool.SetSource(snapshot.ID{}, source)
 		pool.SetRights([]quota.Parcel{{Count: rights}})
 		p.gateways[name] = New(name, p, func() {}, Options{})
 		p.functions = append(p.functions, p.gateways[name].Add(spec, pool, fleet.Rank(name)))
@@ -140,7 +141,8 @@ func (f *Function) planOnce(now time.Duration, agents map[string]*agent.Agent, r
 			local := f.pool.Status().Local()
 			local.Function, local.Snapshot, local.Copy = "f", "v1", plan.Whole
 			local.Entered, local.FromOtherSites = f.Counters().Entered, f.Counters().FromOtherSites
-			return plan.Observation{Functions: []plan.Local{local}, Heat: &heat.Report{Room: room, FreeRoom: room - local.Live, Cores: 4, IdleCPU: 1}}
+			idle := &heat.Report{Room: room, FreeRoom: room - local.Live, Cores: 4, IdleCPU: 1}
+			return plan.Observation{Functions: []plan.Local{local}, Heat: idle}
 		})
 	}
 	actions := a.Take()
@@ -337,7 +339,9 @@ func TestReplicasKeepAheadOfAGentleRamp(t *testing.T) {
 }
 
 func TestSlowRequestsGetReplicasThatCannotStartWithinTheDeadline(t *testing.T) {
-	onEach(t, map[string]layout{"3s": {rights: []int{16, 16}, start: 3 * time.Second, cold: true, min: 1}}, func(t *testing.T, p *plannedFleet) {
+	onEach(t, map[string]layout{
+		"3s": {rights: []int{16, 16}, start: 3 * time.Second, cold: true, min: 1},
+	}, func(t *testing.T, p *plannedFleet) {
 		p.clients.Go(func() { p.stream(20, 15*time.Second, 2*ms, 50, 2) })
 		time.Sleep(3 * time.Second)
 		p.stream(2, 12*time.Second, 5*time.Second, 5, 2)
