@@ -10,6 +10,7 @@ urgent: the planner orders it out of turn, and it is no longer slowed. After 40 
 refuses. The cause of the delay does not matter: a slow link, no memory, no copy in reach, or a revision that cannot start there.
 
 Finishing the copy in hand was considered and not built. The node would then start a revision that it knows to be replaced, perhaps by a rollback.
+It was [built later](bug-j161-slow-releases-refuse-buyers.md), with a way to tell the two apart.
 
 **Cost.** This trades availability for right answers. A node that cannot get the new image in 40 s used to sell at old prices, and now adds no capacity
 until it has it. A site that heard of a release and was then cut off without the image refuses its buyers. A release that takes over 20 s now competes with requests for the

@@ -177,7 +177,7 @@ Those that are still open are the [known issues](../docs/known-issues.md). [prom
 - [J150](bug-j150-host-that-is-cut-off.md): places were given away while a host that was cut off still counted them
 - [J151](bug-j151-older-snapshots.md): an older snapshot keeps some of its release's faults
 - [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if all who knew of it die (now an assumption)
-- [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open)
+- [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open for copies of over 20 s)
 - [J170](bug-j170-half-an-answer-to-a-post.md): half of Jetty's answer to a POST looked whole
 - [J180](bug-j180-demand-keeps-a-named-nodes-rights.md): demand kept the rights that a named node needed
 - [J190](bug-j190-daemon-after-many-orphans.md): a daemon that started after many orphans was missing in clones

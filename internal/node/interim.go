@@ -53,7 +53,8 @@ func (l *loop) orInterim(f *function, main *dispatch.Source, images []depot.Imag
 	f.takeover.Follow(l.now(), f.snapshot, func(id snapshot.ID) takeover.Image {
 		var h holding
 		status := h.update(id, images, stored)
-		return takeover.Image{Arriving: h.copy == plan.Arriving, Arrived: h.inMemory, Whole: status.Whole, Local: h.copy != plan.None || h.filling}
+		local := h.copy != plan.None || h.filling
+		return takeover.Image{Arriving: h.copy == plan.Arriving, Arrived: h.inMemory, Whole: status.Whole, Local: local}
 	})
 	for _, id := range f.takeover.MayStart() {
 		// `secret set` looks for a former value only in the revisions that have traffic or instances.

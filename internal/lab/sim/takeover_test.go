@@ -105,7 +105,8 @@ func (v *versionWatch) look(w *world) {
 			}
 			seen.started[in], seen.highest = true, max(seen.highest, version)
 			if in.inService() && in.snapshot != d.newest && w.now > seen.replacedAt[version]+takeover.Limit+time.Second {
-				v.flaw = fmt.Sprintf("versions: %s served %s for %v after hearing of the next", n.name, in.snapshot.id, w.now-seen.replacedAt[version])
+				took := w.now - seen.replacedAt[version]
+				v.flaw = fmt.Sprintf("versions: %s served %s for %v after hearing of the next", n.name, in.snapshot.id, took)
 			}
 		}
 	}
