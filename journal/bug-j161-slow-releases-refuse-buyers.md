@@ -65,5 +65,6 @@ some buyers, as the columns for 150 Mbit/s show. Beyond that, refusing buyers an
 
 **Tests.** `TestFleetFinishesTheCopiesThatReleasesOvertake` and `TestNoNodeStartsTheCopyInHandAfterARollback` in the simulator, and
 `TestNodeThatRefreshesOutpaceFinishesItsCopy` and `TestCopyInHandIsNamedAndEndsWithARollback` on real nodes with a modelled slow link, all fail without the fix.
-`TestRandomReleaseSchedules` now counts the limit from the replacement, and checks that no node goes back.
+`TestRandomReleaseSchedules` now counts the limit from the replacement, and checks that no node goes back. It passed 3,000 new seeds from 5200001, once;
+183 of them had an interim revision.
 `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies`, where a copy takes 36 s, is still an expected failure, with 12% lost.
