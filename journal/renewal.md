@@ -43,6 +43,11 @@ backup recipe: that counts on the ten minutes between saving the catalog and cop
 **A wrong test.** The first test of a dead renewer killed the node straight after the deploy, and then got 429 for 90 s although the snapshot had
 been renewed. All the function's rights were still on that node, which is the known price of running without fencing.
 
+## Left open
+
+A renewal is published without asking which nodes can clone it. A node that can no longer clone the old snapshot takes its turn last, but one
+with only a later CRIU does not, and the others then cannot clone its snapshot until they are upgraded too.
+
 ## Revisions from before `max_age`
 
 They have no stated age and cannot be given one: a Go function's snapshot of 0.2 holds no module to start afresh, and a server's may not pass
@@ -51,3 +56,7 @@ reading of protocols. Running all that have `background_hosts` as replicas would
 upgrade. So the plain part of the check is kept for them alone: a clone does not start if its last call to such a host failed. For a Go function
 that is an error, a 5xx or a 429; for a server it is a connection that was not accepted. A server's host that accepts and then answers with an
 error is no longer noticed, so the changelog says to deploy those again.
+
+A rotated secret or `forktree snapshot` starts such a server afresh under today's rules, with a manifest that nobody can amend there. One with
+ioredis was refused for good, and kept its old password. A refusal now publishes it as replicas; `status` says so, and its next deploy must still
+choose.

@@ -25,6 +25,8 @@ once in about 30,000 pairs where `pid_max` is 32,768. In containers it always do
 
 **Start secrets stay in the snapshot.** Reading them at each start was the first plan, since nothing secret would then be stored. But a wrong password would at once stop every new replica of the revision that serves,
 where the documents promise that it only fails the next revision. Files under `secrets` are read at the start, and follow rotations.
+That alone made a rollback after a rotation replace working replicas with ones that had the revoked value: 23 answers came from those, with a start of 4 s. Always reading today's value was built, and failed
+the test that a wrong password leaves the old revision scaling. So the catalog notes, in each kept revision, the secrets with which a later one has started on a newer value, and replicas read only those afresh.
 
 **Volumes turn read-only after start-up.** Read-only from the start would refuse images that cloned before, such as one that writes a pid file there. Writable for good would lose data silently. Each Volume is a mount of its own from the start,
 so that a working folder inside it is covered too, and the kernel refuses the change while a file is open for writing. That is the check, with no search of descriptors.

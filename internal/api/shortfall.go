@@ -10,6 +10,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/calendar"
 )
 
@@ -49,16 +50,18 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 			if trouble := c.renewalTrouble(r); trouble != "" && fn.InUse(r.Number) {
 				add(false, "revision %d of %s %s", r.Number, name, trouble)
 			}
+			if r.Spec.Clone.Mode == manifest.CloneRefused && fn.InUse(r.Number) {
+				add(true, "revision %d of %s runs as replicas, since it does not meet the rules of `clone:`; deploy it again", r.Number, name)
+			}
 			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
 				cure := "a new snapshot is on its way"
 				if fn.Canary.Revision != 0 {
 					cure = "it gets a new snapshot once the traffic is no longer split"
 				}
-				failure := c.republishFailure(r)
-				if failure != "" {
+				if failure := c.republishFailure(r); failure != "" {
 					cure = "it got no new snapshot on " + failure
 				}
-				add(failure == "", "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
+				add(true, "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
 			}
 		}
 		ready, wanted := c.count(name, func(i *apiv1.Instance) bool { return i.Ready }), minimum(fn, c.now)
@@ -80,7 +83,7 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 }
 
 func minimum(fn catalog.Function, at time.Time) int {
-	return max(fn.Spec.Min, calendar.At(at, fn.Windows).Min)
+	return max(fn.Spec.Min, calendar.At(at, fn.Windows, 0).Min)
 }
 
 func describeMinimum(fn catalog.Function, at time.Time) string {

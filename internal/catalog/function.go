@@ -70,11 +70,13 @@ func (f Function) History() []Publication {
 
 // CheckCloning refuses a deploy that would turn clones into replicas without saying so.
 func (f Function) CheckCloning(next manifest.Function) error {
-	cloned := func(r Revision) bool { return f.InUse(r.Number) && r.Spec.Cloned() }
+	cloned := func(r Revision) bool {
+		return f.InUse(r.Number) && (r.Spec.Cloned() || r.Spec.Clone.Mode == manifest.CloneRefused)
+	}
 	if f.Deleted || next.Clone.Mode != manifest.CloneUnset || !slices.ContainsFunc(f.Revisions(), cloned) {
 		return nil
 	}
-	return fmt.Errorf(`nothing was published, because %s runs as clones, and its manifest does not say whether it still should. Add one of these to %s:
+	return fmt.Errorf(`nothing was published, because %s was deployed to be cloned, and its manifest does not say whether it still should be. Add one of these to %s:
     clone: true    # copies of one start, ready in milliseconds; docs/cloning.md says what that asks of the program
     clone: false   # replicas, which each start themselves, and are right for any program`, next.Name, manifest.FileName)
 }
@@ -245,8 +247,22 @@ func successor(old Function, r Revision, percent *int) Function {
 			next.Former = old.Former
 		}
 	}
+	next.noteReplacedSecrets(r.Spec.Holds)
 	next.forget()
 	return next
+}
+
+// noteReplacedSecrets tells the other revisions which of their secrets have a newer value that is known to work.
+func (f *Function) noteReplacedSecrets(working *manifest.HeldSecrets) {
+	f.Spec.Holds = f.Spec.Holds.ReplacedBy(working)
+	f.Previous = slices.Clone(f.Previous)
+	for i, p := range f.Previous {
+		if p.Kept != nil {
+			kept := *p.Kept
+			kept.Spec.Holds = kept.Spec.Holds.ReplacedBy(working)
+			f.Previous[i].Kept = &kept
+		}
+	}
 }
 
 // SetStored changes the nodes that store one of a function's Revisions. It

@@ -17,6 +17,8 @@ const (
 	CloneOn    CloneMode = "on"
 	// CloneImplied is the mode of a function that was stored before the key existed, when all were cloned.
 	CloneImplied CloneMode = "implied"
+	// CloneRefused is what that becomes if a fresh start does not meet the rules. It gives replicas.
+	CloneRefused CloneMode = "refused"
 )
 
 // Never is the MaxAge of a snapshot that needs no renewal.
@@ -72,7 +74,7 @@ func (f Function) impliedCloning() Cloning {
 
 func (f Function) validateClone(require func(ok bool, key, advice string, args ...any)) {
 	c := f.Clone
-	require(slices.Contains([]CloneMode{CloneUnset, CloneOff, CloneOn, CloneImplied}, c.Mode), "clone", "%q is unknown", c.Mode)
+	require(slices.Contains([]CloneMode{CloneUnset, CloneOff, CloneOn, CloneImplied, CloneRefused}, c.Mode), "clone", "%q is unknown", c.Mode)
 	require(c.MaxAge == Never || c.MaxAge >= time.Second && c.MaxAge <= maxTime, "clone.max_age", "must be from 1s to a year, or never")
 	for _, host := range c.WarmupHosts {
 		known := hostPattern.MatchString(host) || secretPattern.MatchString(host)

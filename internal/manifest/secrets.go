@@ -39,6 +39,22 @@ func CheckSecret(name string, value []byte) error {
 type HeldSecrets struct {
 	Node  string               `json:"node"`
 	SetAt map[string]time.Time `json:"set_at"` // by name. It tells values apart, as a version would not after a delete
+	// Replaced names those with which a later revision has started on a newer value. The catalog fills it in.
+	Replaced []string `json:"replaced,omitempty"`
+}
+
+// ReplacedBy returns a copy that notes the values that a newer start had in place of these. Either may be nil.
+func (h *HeldSecrets) ReplacedBy(newer *HeldSecrets) *HeldSecrets {
+	if h == nil || newer == nil {
+		return h
+	}
+	noted := HeldSecrets{Node: h.Node, SetAt: h.SetAt}
+	for _, name := range slices.Sorted(maps.Keys(h.SetAt)) {
+		if at, held := newer.SetAt[name]; held && !at.Equal(h.SetAt[name]) || slices.Contains(h.Replaced, name) {
+			noted.Replaced = append(noted.Replaced, name)
+		}
+	}
+	return &noted
 }
 
 // SecretsUsed lists the secrets that the function reads, or its node reads for it.

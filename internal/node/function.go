@@ -102,7 +102,7 @@ func (l *loop) syncPlanned() {
 	var planned []*plan.Function
 	for _, f := range *l.functions.Load() {
 		record := f.record
-		f.scheduled, f.min = calendar.At(l.clock.Now(), record.Windows), f.minimum()
+		f.scheduled, f.min = calendar.At(l.clock.Now(), record.Windows, f.replicaStartTime()), f.minimum()
 		planned = append(planned, &plan.Function{
 			Name: f.name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
 			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
@@ -117,6 +117,14 @@ func (l *loop) syncPlanned() {
 	l.agent.SetFunctions(planned)
 }
 
+// replicaStartTime is 0 while new instances are clones.
+func (f *function) replicaStartTime() time.Duration {
+	if f.fit.cold {
+		return f.record.Spec.Start.Took
+	}
+	return 0
+}
+
 // minimum keeps a replica warm for a function that would keep no clone.
 func (f *function) minimum() int {
 	if f.fit.cold && f.record.Spec.KeepsReplica {
@@ -128,7 +136,7 @@ func (f *function) minimum() int {
 // syncCalendar notices that a scheduled window has moved on to its next phase, or that a snapshot has expired.
 func (l *loop) syncCalendar() {
 	for _, f := range *l.functions.Load() {
-		if f.min != f.minimum() || len(f.record.Windows) > 0 && calendar.At(l.clock.Now(), f.record.Windows) != f.scheduled {
+		if f.min != f.minimum() || len(f.record.Windows) > 0 && calendar.At(l.clock.Now(), f.record.Windows, f.replicaStartTime()) != f.scheduled {
 			l.syncPlanned()
 			l.agent.Stir(l.now())
 			return

@@ -22,10 +22,7 @@ func (f *function) hasShare(id snapshot.ID) bool {
 // endOverdue stops the revisions that were withdrawn too long ago, even with no successor
 // here. The node then forwards the function's requests, or refuses them.
 func (l *loop) endOverdue(f *function) {
-	f.takeover.StartTime = 0
-	if f.fit.cold {
-		f.takeover.StartTime = f.record.Spec.Start.Took
-	}
+	f.takeover.StartTime = f.replicaStartTime()
 	for _, id := range f.takeover.Step(l.now(), f.pool.Serves(), f.hasShare) {
 		l.withdraw(f, id, fmt.Sprintf("its revision was replaced %v ago", f.takeover.Limit().Round(time.Second)))
 	}

@@ -93,7 +93,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 			"To have clones again, deploy it with `clone:`", r.Number)
 		p.config.Log.Warn(warning, "function", r.Spec.Name)
 		runtime.Warner(func(step string) { progress(step, 0, 0) })(warning)
-		r.Spec.Clone = manifest.Cloning{}
+		r.Spec.Clone = manifest.Cloning{Mode: manifest.CloneRefused}
 		m, err = p.start(ctx, &r.Spec, artifact, progress)
 	}
 	if err != nil {

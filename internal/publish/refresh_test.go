@@ -49,6 +49,9 @@ func TestOnlyARevisionFromBeforeTheContractBecomesReplicasWhenItsRefreshIsRefuse
 		if becomesReplicas != (err == nil) || becomesReplicas != warned || err == nil && (published.Main != 2 || published.Spec.Cloned()) {
 			t.Errorf("with clone %q, revision %d is %+v, after %q: %v", mode, published.Main, published.Spec.Clone, &said, err)
 		}
+		if err == nil && published.CheckCloning(manifest.New("shop")) == nil {
+			t.Error("its next deploy need not say whether to clone")
+		}
 	}
 }
 

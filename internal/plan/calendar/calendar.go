@@ -74,9 +74,11 @@ type Demand struct {
 	Coming int // in windows that are open, or open within a day
 }
 
-// At sums the windows, since two on-sales at once bring two crowds.
-func At(now time.Time, windows []Window) (d Demand) {
+// At sums the windows, since two on-sales at once bring two crowds. Each opens early enough
+// for instances that take startTime, which is 0 for clones, and twice that when many start together.
+func At(now time.Time, windows []Window, startTime time.Duration) (d Demand) {
 	for _, w := range windows {
+		w.Start = w.Start.Add(-2 * startTime)
 		if now.Before(w.End) && now.Add(horizon).After(w.Start) {
 			d.Coming += w.Instances
 		}

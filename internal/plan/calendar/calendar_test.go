@@ -22,8 +22,18 @@ func TestWindowsAreStagedOpenedAndSummed(t *testing.T) {
 		time.Hour:         {3, 3, 3},
 		2 * time.Hour:     {},
 	} {
-		if got := At(ten.Add(after), windows); got != want {
+		if got := At(ten.Add(after), windows, 0); got != want {
 			t.Errorf("at %v: got %+v, want %+v", after, got, want)
+		}
+	}
+}
+
+func TestWindowOpensInTimeForReplicasAndEndsAsScheduled(t *testing.T) {
+	ten, start := time.Date(2030, 3, 1, 10, 0, 0, 0, time.UTC), 35*time.Second
+	windows := []Window{{Instances: 10, Start: ten, End: ten.Add(time.Minute)}}
+	for after, want := range map[time.Duration]int{-Lead - 2*start - 1: 0, -Lead - 2*start: 10, time.Minute - 1: 10, time.Minute: 0} {
+		if got := At(ten.Add(after), windows, start).Min; got != want {
+			t.Errorf("at %v the minimum is %d, and not %d", after, got, want)
 		}
 	}
 }

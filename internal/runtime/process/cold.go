@@ -181,7 +181,11 @@ func (in *instance) startReplica(ctx context.Context, t *replicaTemplate, img *i
 
 // launchReplica is launch in a new cell, under a name of the replica's own.
 func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files jail.Files) (launched, error) {
-	leave, err := t.secrets.admit(in.runtime.secrets, in.fn.Secrets, in.output)
+	given, renewed, err := t.secrets.given.withoutReplaced(in.runtime.secrets, in.fn, in.output)
+	if err != nil {
+		return launched{}, err
+	}
+	leave, err := t.secrets.admit(in.runtime.secrets, slices.Concat(in.fn.Secrets, renewed), in.output)
 	if err != nil {
 		return launched{}, err
 	}
@@ -191,7 +195,7 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 		return launched{}, err
 	}
 	hostname := newHostname(in.fn.Name)
-	env := environment(in.fn, t.container, t.secrets.given, hostname)
+	env := environment(in.fn, t.container, given, hostname)
 	env[warmupVariable] = warden.ReplicaWarmup
 	order := serverOrder(in.fn, t.container, env)
 	order.Mark, order.ReadOnly = files.Mark != nil, t.container.lastingVolumes(in.fn)

@@ -273,6 +273,8 @@ func TestReplicasSecretsFollowRotations(t *testing.T) {
 		v.set("early", "early-2")
 		expect(t, running, all, "late-1 late-2 early-1 early-1")
 		expect(t, s.replica(img), all, "late-2 late-2 early-1 early-1") // until a new revision has shown that the value works
+		s.fn.Holds = &manifest.HeldSecrets{Replaced: []string{"early"}}
+		expect(t, s.replica(img), all, "late-2 late-2 early-2 early-2") // as after a rollback from that one
 
 		if s, _, err = tryPackage(t, r, fn, must(s.Artifact(t.Context(), img))); err != nil {
 			t.Fatal(err)

@@ -74,6 +74,24 @@ func (w *warmup) readSecrets() (err error) {
 	return err
 }
 
+// withoutReplaced returns a replica's variables, and the files that must be brought up to date for it. A value that
+// a later revision has replaced may be revoked, so it gets today's in its place.
+func (s startSecrets) withoutReplaced(from Secrets, fn manifest.Function, out *output.Writer) (_ startSecrets, files []string, err error) {
+	if fn.Holds == nil {
+		return s, nil, nil
+	}
+	s.Env = maps.Clone(s.Env)
+	for variable, name := range fn.SecretEnv {
+		if slices.Contains(fn.Holds.Replaced, name) {
+			if s.Env[variable], err = from.Read(name); err != nil {
+				return s, nil, err
+			}
+			out.Hide(s.Env[variable])
+		}
+	}
+	return s, slices.DeleteFunc(slices.Clone(fn.Holds.Replaced), func(name string) bool { return s.Files[name] == nil }), nil
+}
+
 // save leaves the values where the snapshot's code will have them.
 func (s startSecrets) save(root *os.Root) error { return writeJSON(root, startSecretsPath, s) }
 

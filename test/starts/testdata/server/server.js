@@ -4,6 +4,6 @@ const text = async (url) => (await fetch(url, { headers: { connection: 'close' }
 text(process.env.PRICES).then(async (answer) => {
   const [cents, other] = answer.split(' ');
   if (other) await text(other);
-  const shop = require('http').createServer((_, response) => response.end(`${process.env.CODE} ${cents}`));
+  const shop = require('http').createServer((_, response) => response.end(`${process.env.CODE} ${cents}${process.env.KEY ?? ''}`));
   setTimeout(() => shop.listen(process.env.PORT), Number(process.env.START_MS ?? 0));
 });
