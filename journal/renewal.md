@@ -40,6 +40,11 @@ Unused stored copies had ten minutes' grace, meant for deploys under way. With a
 copy gets four times its `max_age`, from one minute to those ten. The first version gave every replaced copy one minute, which broke the
 backup recipe: that counts on the ten minutes between saving the catalog and copying the files.
 
+**A renewal that succeeded too well.** Many programs log a failed first load and try again on a timer. With its host down, such a server was
+renewed, and healthy clones were replaced by ones with an empty blocklist, 12 s into the outage; a plain process kept its list. A renewal now
+fails if any call to one of `warmup_hosts` failed, and a deploy warns. For a server only a connection that is not accepted shows, since
+the node reads no protocol.
+
 **A wrong test.** The first test of a dead renewer killed the node straight after the deploy, and then got 429 for 90 s although the snapshot had
 been renewed. All the function's rights were still on that node, which is the known price of running without fencing.
 

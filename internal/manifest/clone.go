@@ -41,6 +41,8 @@ type Cloning struct {
 type Start struct {
 	At   time.Time `json:"at"` // when it began, by the agreed clock
 	Node string    `json:"node"`
+	// Renewal says that the snapshot's age called for the start, and no operator.
+	Renewal bool `json:"renewal,omitempty"`
 	// These are what a replica takes until it is ready.
 	Took  time.Duration `json:"took"`
 	Bytes int64         `json:"bytes"`

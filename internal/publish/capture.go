@@ -11,13 +11,15 @@ import (
 )
 
 // start makes a snapshot from a fresh start, and records that start in fn.
-func (p *Publisher) start(ctx context.Context, fn *manifest.Function, artifact []byte, progress Progress) (snapshot.Manifest, error) {
+func (p *Publisher) start(ctx context.Context, fn *manifest.Function, artifact []byte, renewal bool, progress Progress) (
+	snapshot.Manifest, error) {
 	take := p.config.Runtime.Package
 	if fn.Cloned() {
 		take = p.config.Runtime.Warm
 	}
 	m, err := p.capture(ctx, *fn, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
 		p.mark(fn)
+		fn.Start.Renewal = renewal
 		return take(ctx, *fn, artifact, step)
 	})
 	if err != nil {

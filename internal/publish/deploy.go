@@ -57,7 +57,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 			return catalog.Function{}, err
 		}
 	}
-	m, err := p.start(ctx, &fn, artifact, progress)
+	m, err := p.start(ctx, &fn, artifact, false, progress)
 	if err != nil {
 		return catalog.Function{}, err
 	}

@@ -86,7 +86,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 	if err != nil {
 		return catalog.Function{}, fmt.Errorf("reading the function's files from its snapshot: %w", err)
 	}
-	m, err := p.start(ctx, &r.Spec, artifact, progress)
+	m, err := p.start(ctx, &r.Spec, artifact, rollout.Renews != snapshot.ID{}, progress)
 	if _, refused := errors.AsType[preflight.Finding](err); refused && r.Spec.Clone.Mode == manifest.CloneImplied {
 		// Its manifest cannot be amended here, and must not keep it on a former password or on old prices.
 		warning := fmt.Sprintf("revision %d was cloned before `clone:` existed, and does not meet its rules, so it now runs as replicas. "+
@@ -94,7 +94,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 		p.config.Log.Warn(warning, "function", r.Spec.Name)
 		runtime.Warner(func(step string) { progress(step, 0, 0) })(warning)
 		r.Spec.Clone = manifest.Cloning{Mode: manifest.CloneRefused}
-		m, err = p.start(ctx, &r.Spec, artifact, progress)
+		m, err = p.start(ctx, &r.Spec, artifact, false, progress)
 	}
 	if err != nil {
 		return catalog.Function{}, err

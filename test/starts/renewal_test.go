@@ -62,6 +62,20 @@ func TestFailedRenewalIsReportedAndCostsOnlyTime(t *testing.T) {
 	})
 }
 
+func TestRenewalDuringAnOutageTakesNoDataFromRunningClones(t *testing.T) {
+	inBothRuntimes(t, func(s *shop) {
+		s.write(s.cloned("20s") + "min: 1")
+		s.run("deploy", s.dir)
+		s.awaitQuote("first 5000")
+		s.prices.Close()
+		clustertest.Eventually(s, func() error { return s.failsWith([]string{"status"}, "failed during the warm-up") })
+		if got := s.quote(); got != "first 5000" {
+			s.Errorf("during the outage the quote is %q", got)
+		}
+		s.says(s.run("deploy", s.dir), "warning: a call to "+s.prices.Listener.Addr().String()+" failed during the warm-up")
+	})
+}
+
 func TestAnotherNodeRenewsTheSnapshotOfADeadOne(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, manifest.RuntimeWasm)

@@ -28,8 +28,7 @@ func FollowReloads(fn *manifest.Function) *Reloads {
 
 // Note records the latest that is known of a host or database.
 func (r *Reloads) Note(to string, answers bool) {
-	lists := func(hosts []string) bool { return slices.Contains(hosts, to) || outbound.Lists(hosts, to) }
-	if r == nil || !lists(r.fn.BackgroundHosts) || lists(r.fn.StaleHosts) {
+	if r == nil || !lists(r.fn.BackgroundHosts, to) || lists(r.fn.StaleHosts, to) {
 		return
 	}
 	r.mu.Lock()
@@ -40,6 +39,9 @@ func (r *Reloads) Note(to string, answers bool) {
 		r.failing[to] = true
 	}
 }
+
+// lists reports whether a key of the manifest names a host or a database.
+func lists(key []string, to string) bool { return slices.Contains(key, to) || outbound.Lists(key, to) }
 
 // mostFailing bounds the hosts that a wildcard can add.
 const mostFailing = 64

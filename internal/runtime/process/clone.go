@@ -38,7 +38,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	reloads := preflight.FollowReloads(&in.fn)
 	if reloads != nil {
 		b.tap.Dial = func(host string) { reloads.Note(host, t.platform.Reconnects[host] > 0) } // those it dials with nothing to load
-		b.tap.Connected = func(host string) { reloads.Note(host, true) }
+		b.tap.Dialled = func(host string, accepted bool) { reloads.Note(host, accepted || t.platform.Reconnects[host] > 0) }
 	}
 	if err := in.start(ctx, t, b); err != nil {
 		return nil, cmp.Or(img.Err(), err)

@@ -40,6 +40,7 @@ type warmup struct {
 	secrets  map[string][]byte // all of the function's, by name
 	given    startSecrets      // to the parent
 	redactor output.Redactor
+	outages  preflight.Outages
 
 	code   bytes.Buffer
 	memory *os.File
@@ -90,6 +91,9 @@ func (w *warmup) run(ctx context.Context) error {
 	if err != nil {
 		return preflight.Join(preflight.CheckWarmupHosts(w.fn, parent.called.calls()), parent.findings, err)
 	}
+	if err := w.outages.Check(w.fn, runtime.Warner(w.progress)); err != nil {
+		return err
+	}
 	w.warnAll(parentWarnings(w.fn, parent))
 	return w.examine(ctx, parent)
 }
@@ -112,7 +116,13 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err e
 	for _, value := range w.secrets {
 		p.output.Hide(value)
 	}
-	if err := p.open(j, jail.Files{}, egress.Config{Tap: p.log.tap()}, func() {}); err != nil {
+	tap := p.log.tap()
+	tap.Dialled = func(host string, accepted bool) {
+		if !accepted {
+			w.outages.Note(host)
+		}
+	}
+	if err := p.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return p, err
 	}
 	p.sleepers = criu.WatchSleepers(p.cell)

@@ -77,17 +77,27 @@ func (a *access) call(ctx context.Context, kind wire.Kind, payload []byte, hold 
 	default:
 		answer, err = a.database.Do(ctx, payload)
 	}
-	if reloads := a.in.reloads.Load(); reloads != nil {
-		failed := err != nil
-		if !failed && kind == wire.HTTP {
-			response, _ := abi.ParseResponse(answer) // the node has encoded it
-			failed = response.Status >= http.StatusInternalServerError || response.Status == http.StatusTooManyRequests
-		}
-		if call := describe(kind, payload); failed || !call.Idle {
-			reloads.Note(call.To, !failed)
-		}
-	}
+	a.in.noteOutcome(kind, payload, answer, err)
 	return answer, err
+}
+
+// noteOutcome does nothing for an instance that serves.
+func (in *instance) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
+	reloads := in.reloads.Load()
+	if reloads == nil && in.outages == nil {
+		return
+	}
+	call, failed := describe(kind, payload), err != nil
+	if !failed && kind == wire.HTTP {
+		response, _ := abi.ParseResponse(answer) // the node has encoded it
+		failed = response.Status >= http.StatusInternalServerError || response.Status == http.StatusTooManyRequests
+	}
+	if failed || !call.Idle {
+		reloads.Note(call.To, !failed)
+	}
+	if failed && in.outages != nil {
+		in.outages.Note(call.To)
+	}
 }
 
 func describe(kind wire.Kind, payload []byte) preflight.Call {

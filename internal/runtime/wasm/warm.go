@@ -34,6 +34,7 @@ type warmup struct {
 	state        wire.State
 	hot          []int64
 	stray        strayCalls
+	outages      preflight.Outages
 	callsUnasked atomic.Bool  // a trial clone has called with no request open
 	trials       atomic.Int32 // instances started so far
 }
@@ -79,6 +80,9 @@ func (w *warmup) warm() (snapshot.Contents, error) {
 			return snapshot.Contents{}, err
 		}
 		return snapshot.Contents{}, preflight.Join(generators, w.checkWarmupHosts(), fmt.Errorf("warming up: %w", err))
+	}
+	if err := w.outages.Check(w.fn, runtime.Warner(w.progress)); err != nil {
+		return snapshot.Contents{}, err
 	}
 	return w.examine(generators)
 }
@@ -130,7 +134,7 @@ func (w *warmup) startParent(in *instance, deadline time.Time) (err error) {
 	if w.memory, err = memfile.New("forktree-warmup", w.fn.MemoryLimitBytes); err != nil {
 		return err
 	}
-	in.observe = w.noteCall
+	in.observe, in.outages = w.noteCall, &w.outages
 	if err := in.boot(deadline, w.module, w.state, w.code, w.memory); err != nil {
 		return err
 	}

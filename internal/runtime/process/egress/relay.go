@@ -73,8 +73,8 @@ func (r *Relay) turn(target string) (wait time.Duration, ok bool) {
 type Tap struct {
 	// Dial is told of each connection that the server begins, whether or not that succeeds.
 	Dial func(target string)
-	// Connected is told of each that the host accepts.
-	Connected func(target string)
+	// Dialled is told how each attempt has ended.
+	Dialled func(target string, accepted bool)
 	// Copy is shown all that is sent.
 	Copy func(target string, sent []byte)
 	// HoldBack has each connection refused after holdTime, and no host dialled.
@@ -209,6 +209,12 @@ func (s *Session) acceptAll(g *gate, route Route) {
 	}
 }
 
+func (s *Session) dialled(target string, err error) {
+	if s.config.Tap.Dialled != nil && s.ctx.Err() == nil {
+		s.config.Tap.Dialled(target, err == nil)
+	}
+}
+
 func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	if s.config.Tap.HoldBack {
 		time.Sleep(holdTime)
@@ -218,17 +224,16 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	release, err := s.awaitPermit(target)
 	if err != nil {
 		s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))
+		s.dialled(target, err)
 		g.refuse(first)
 		return
 	}
 	defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
 	outside, err := (&net.Dialer{Timeout: dialTimeout, Resolver: s.relay.Resolver}).DialContext(s.ctx, "tcp", target)
+	s.dialled(target, err)
 	if err != nil {
 		g.refuse(first)
 		return
-	}
-	if s.config.Tap.Connected != nil {
-		s.config.Tap.Connected(target)
 	}
 	c.outside.Store(outside.(*net.TCPConn))
 	defer s.relay.track(c, s)()

@@ -1,4 +1,5 @@
-// Command function sells at the price that it read as it started. It also calls any host that the answer names.
+// Command function sells at the price that it read as it started. It also calls any host that the answer names,
+// and carries on if it gets none.
 package main
 
 import (
@@ -17,7 +18,7 @@ import (
 func text(url string) string {
 	response, err := http.Get(url)
 	if err != nil {
-		log.Fatal(err)
+		return "nothing"
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
