@@ -228,6 +228,9 @@ type SiteSummary struct {
 	// Lookahead is how far ahead of demand its copies must start.
 	Lookahead time.Duration `cbor:",omitempty"`
 
+	// Own is the busy instances that its own clients need, whatever its room. It is given only where starts or requests are slow.
+	Own float64 `cbor:",omitempty"`
+
 	// Instances.
 	Want, Ready, Live int
 	Rights, Room      int
@@ -281,6 +284,8 @@ type SitePlan struct {
 	Unpinned int  `cbor:",omitempty"` // under a hold that names nodes, the part of the floor that any node may run
 	Spill    []route.Site
 	Further  []route.Site `cbor:",omitempty"` // the other sites that serve, while a node is Lost
+	// Overflow is the busy instances that other sites need here, because they are full.
+	Overflow float64 `cbor:",omitempty"`
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.

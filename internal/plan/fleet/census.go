@@ -29,6 +29,8 @@ type function struct {
 	pinnedAt       time.Duration // when that was first seen
 	minimumMetAt   time.Duration // or when the function was first seen
 
+	rightsSufficedAt time.Duration // see planOverflow
+
 	// See needsStandIn.
 	standIn       bool
 	unservedSince time.Duration
@@ -126,6 +128,7 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	c.planKeeps(hold)
 	c.divideStaged()
 	c.planCapacity()
+	c.planOverflow()
 	c.planSpill()
 	c.planImports(hold)
 	c.planStandbyImports()

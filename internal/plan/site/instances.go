@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/share"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -24,7 +25,13 @@ func (s *survey) size() {
 	if s.startsSlowly() {
 		busy /= tuning.SlowStartFill
 	}
-	need := demand.Staff(busy)
+	if s.claimed > 0 || s.startTime >= pool.SlowStart {
+		s.own = busy
+		if s.imported.Once > 0 {
+			s.own *= s.entry.Once / (s.entry.Once + s.imported.Once)
+		}
+	}
+	need := demand.Staff(max(busy, s.own+s.plan.Overflow))
 	if !s.sized && s.startsSlowly() { // a new planner cannot tell how lately they were needed
 		need = max(need, float64(s.total((*surveyed).lasting)))
 	}

@@ -70,6 +70,7 @@ type survey struct {
 	job             heat.Job      // a copy to one more node
 	copyTime        time.Duration // until a typical node would serve
 	lookahead       time.Duration // how far ahead of demand copies start
+	own             float64       // see plan.SiteSummary
 	want            int           // instances that the demand calls for
 	prepare         int           // instances to have images and rights for
 }
@@ -221,7 +222,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 
 func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
-		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, Lookahead: s.lookahead,
+		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Own: s.own, Want: s.want, Lookahead: s.lookahead,
 		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
