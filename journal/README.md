@@ -99,6 +99,7 @@ Read these first, in this order. A decision that no longer holds is marked as su
 - [changes-in-0.2](changes-in-0.2.md): the full changelog of that release
 - [cost-of-fixes](cost-of-fixes.md): what fixing them cost in speed
 - [promise-checks](promise-checks.md): every run of an outside checker
+- [checks-of-the-0.3-fixes](checks-of-the-0.3-fixes.md): attempts to break each fix on running nodes
 - [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
 - [hunt-node-and-python-servers](hunt-node-and-python-servers.md): ordinary servers with TLS to their databases, run both ways
 - [hunt-faults](hunt-faults.md): lost power, disks that hang, logs that nobody reads, and commands that race
