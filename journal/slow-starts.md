@@ -46,3 +46,10 @@ To believe a rise at once while it still steepens would win some of that back, b
 - A stop ends after `--drain-timeout`, whether or not the successors are ready.
 - A node with room for only one instance ends it before it starts the successor of a release.
 - A node that has never cloned a function takes its first clone for a quick one, and may start one that is not needed.
+
+## When the main revision becomes the smaller side
+
+An outside check found that `deploy --traffic 80`, or a change of split that swaps the sides, lost 9 to 12% of requests with replicas (4 of 4
+runs) and none with clones. Every instance was then a canary, so each node hid its capacity and waited for a start of seconds. A node's former
+main revision now serves as before until the new one has opened there. A true canary that is alone beside a starting replica sends requests
+elsewhere. The same check then lost none.

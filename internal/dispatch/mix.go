@@ -77,6 +77,7 @@ func (p *Pool) openSized() {
 
 func (p *Pool) reconcileMix(want int) {
 	p.openSized()
+	p.noteMain()
 	alone := p.canaryAlone()
 	for alone && !p.wasAlone && p.queue.Len() > 0 {
 		p.grant(nil) // they waited for the main revision, which other nodes may have
@@ -166,16 +167,30 @@ func (p *Pool) nextIdle() int {
 			main = i
 		}
 	}
-	if canary >= 0 && (p.turns.CanaryDue() || p.canaryAlone()) {
+	if canary >= 0 && (p.turns.CanaryDue() || p.canaryAlone() || p.handingOver()) {
 		return canary
 	}
 	return main
 }
 
-// canaryAlone says that no other revision runs here or is starting. Such a node
+// canaryAlone says that no other revision runs here, or is a clone's start away. Such a node
 // keeps only the requests that have nowhere else to go.
 func (p *Pool) canaryAlone() bool {
-	return p.split() && p.ready > 0 && !slices.ContainsFunc(p.instances, func(in *instance) bool { return in.retired == "" && !p.isCanary(in) })
+	other := func(in *instance) bool { return in.retired == "" && !p.isCanary(in) && (in.Ready || !p.source.Cold) }
+	return p.split() && p.ready > 0 && !p.handingOver() && !slices.ContainsFunc(p.instances, other)
+}
+
+// handingOver says that the smaller side of a split was the main revision here, and that the replicas of the new one
+// have yet to open. It serves as before until then, since every other node may be waiting for them too.
+func (p *Pool) handingOver() bool {
+	return p.split() && p.source.Cold && p.lastMain == p.canary.Snapshot && p.runs(p.lastMain)
+}
+
+// noteMain remembers the last main revision that has taken requests here.
+func (p *Pool) noteMain() {
+	if p.source != nil && p.lastMain != p.source.Snapshot && p.runs(p.source.Snapshot) {
+		p.lastMain = p.source.Snapshot
+	}
 }
 
 // takeIdle returns an instance for one request, or nil.

@@ -131,7 +131,8 @@ type Pool struct {
 	expectedStart time.Duration // see expectStarts
 
 	remixer  pool.Remixer
-	wasAlone bool // canaryAlone, when it was last looked at
+	lastMain snapshot.ID // see noteMain
+	wasAlone bool        // canaryAlone, when it was last looked at
 }
 
 // New returns a pool with no image and no rights.
@@ -358,6 +359,7 @@ func (p *Pool) reconcile() {
 		return
 	}
 	p.remixer = pool.Remixer{}
+	p.noteMain()
 	for p.ready > want && len(p.idle) > 0 {
 		p.retire(p.idle[0], "no longer needed")
 	}

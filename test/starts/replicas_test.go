@@ -48,6 +48,17 @@ func TestReleasesOfReplicasThatStartSlowlyLoseNoRequest(t *testing.T) {
 	})
 }
 
+func TestReplicasLoseNoRequestWhenTheMainRevisionBecomesTheSmallerSide(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.write("min: 2\nquota: 6")
+	s.run("deploy", s.dir, "-e", "START_MS=3000")
+	s.run("scale", "shop", "2")
+	defer s.buy()()
+	s.run("deploy", s.dir, "-e", "START_MS=3000", "-e", "CODE=second", "--traffic", "80")
+	s.awaitQuote("second 5000")
+}
+
 func TestClonesBecomeReplicasOnlyIfTheManifestSaysSo(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, manifest.RuntimeWasm)
