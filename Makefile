@@ -11,7 +11,7 @@ TEST_FLAGS ?=
 .PHONY: build test test-long lint lint-new demo bench generate generate-agents clean
 
 build:
-	go build -o bin/forktree ./cmd/forktree
+	go build -o bin/ ./cmd/...
 
 # The packages that run many clusters or servers, which take most of the time.
 LONG := /test/(bots|conformance|e2e|faults|images|netns|ops|process|servers|starts)$$|/lab/(bench|fleet)$$|/runtime/process$$
@@ -41,10 +41,10 @@ lint-new:
 	go run $(LINTER) run ./...
 
 demo: build
-	bin/forktree demo
+	bin/forktree-lab demo
 
 bench: build
-	bin/forktree bench $(SCENARIO)
+	bin/forktree-lab bench $(SCENARIO)
 
 # Remakes internal/api/apiv1 from the .proto files. buf stays out of go.mod.
 generate:

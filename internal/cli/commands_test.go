@@ -25,12 +25,12 @@ func TestEveryCommandHasHelpExamplesAndJSON(t *testing.T) {
 			check(child)
 		}
 	}
-	check(newRoot())
+	check(Root())
 }
 
 // Each example's flags must exist, so that help cannot go stale.
 func TestExamplesUseRealCommandsAndFlags(t *testing.T) {
-	root := newRoot()
+	root := Root()
 	var check func(cmd *cobra.Command)
 	check = func(cmd *cobra.Command) {
 		for line := range strings.Lines(cmd.Example) {
@@ -60,7 +60,7 @@ func TestExamplesUseRealCommandsAndFlags(t *testing.T) {
 
 func TestInterruptedCommandSaysThatItMayHaveTakenEffect(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
-	root := newRoot()
+	root := Root()
 	root.AddCommand(&cobra.Command{Use: "change", RunE: func(*cobra.Command, []string) error {
 		interrupt()
 		return ctx.Err()

@@ -16,7 +16,7 @@ func TestTheExamplesWorkAwayFromTheRepository(t *testing.T) {
 		t.Errorf("in an empty folder the hint is %q", hint)
 	}
 	for _, want := range []int{0, exitFailed} { // the second would overwrite the first
-		root := newRoot()
+		root := Root()
 		root.SetOut(t.Output())
 		root.SetErr(t.Output())
 		root.SetArgs([]string{"examples", "tour"})

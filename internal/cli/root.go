@@ -34,10 +34,9 @@ type usageError struct{ error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
-// Main runs the command that the program's arguments name, which may be one of
-// extra, and returns the exit code. A command's context ends on the first
-// interrupt; a second ends the program.
-func Main(extra ...*cobra.Command) int {
+// Run runs the command that the program's arguments name, and returns the exit code.
+// A command's context ends on the first interrupt; a second ends the program.
+func Run(root *cobra.Command) int {
 	interrupts := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		interrupts = append(interrupts, syscall.SIGHUP)
@@ -45,33 +44,31 @@ func Main(extra ...*cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), interrupts...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	root := newRoot()
-	root.AddCommand(extra...)
 	return execute(ctx, root)
 }
 
-func newRoot() *cobra.Command {
+// NewProgram returns the root command of a program, with no subcommands yet.
+func NewProgram(name, short string) *cobra.Command {
 	cobra.EnableCommandSorting = false
-	root := &cobra.Command{
-		Use:   "forktree",
-		Short: "Absorb traffic spikes by cloning warm function instances across machines",
-		Long: `forktree absorbs traffic spikes by cloning warm function instances across machines.
+	return &cobra.Command{Use: name, Short: short, Version: version(), SilenceErrors: true, SilenceUsage: true}
+}
+
+// Root returns the forktree program.
+func Root() *cobra.Command {
+	root := NewProgram("forktree", "Absorb traffic spikes by cloning warm function instances across machines")
+	root.Long = `forktree absorbs traffic spikes by cloning warm function instances across machines.
 
 Commands talk to the local cluster in FORKTREE_HOME (default ~/.forktree), or else
 to the one that "forktree login" saved there. FORKTREE_API (control URLs, separated
 by commas) and FORKTREE_API_TOKEN override both.
 
-The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
-		Example: `  forktree up --sites 2 --nodes-per-site 2 --detach
+The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`
+	root.Example = `  forktree up --sites 2 --nodes-per-site 2 --detach
   forktree new hello
   forktree deploy hello
   forktree scale hello 12
   forktree tree hello
-  forktree down`,
-		Version:       version(),
-		SilenceErrors: true,
-		SilenceUsage:  true,
-	}
+  forktree down`
 	node := NodeCommand(nil)
 	node.AddCommand(drainNodeCommand(), resumeNodeCommand(), stopNodeCommand(), removeNodeCommand())
 	root.AddCommand(

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/forktree/forktree/internal/local"
 )
 
 // binaryDir is readable by all, so that tests can run the program as another user.
@@ -37,17 +39,22 @@ var root = sync.OnceValues(func() (string, error) {
 	return filepath.Dir(strings.TrimSpace(string(out))), err
 })
 
-var binary = sync.OnceValues(func() (string, error) {
+var (
+	product = sync.OnceValues(func() (string, error) { return build("forktree") })
+	lab     = sync.OnceValues(func() (string, error) { return build("forktree-lab") })
+)
+
+func build(program string) (string, error) {
 	if binaryDir == "" {
 		return "", errors.New("TestMain must call clustertest.Main")
 	}
-	path := filepath.Join(binaryDir, "forktree")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/forktree/forktree/cmd/forktree")
-	if out, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build forktree: %w\n%s", err, out)
+	path := filepath.Join(binaryDir, program)
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/forktree/forktree/cmd/"+program)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", program, err, out)
 	}
 	return path, os.Chmod(path, 0o755)
-})
+}
 
 // Root returns the repository's top folder.
 func Root(t testing.TB) string {
@@ -59,8 +66,18 @@ func Root(t testing.TB) string {
 	return dir
 }
 
-// Binary returns the path of the program, which it builds once.
-func Binary(t testing.TB) string {
+// Binary returns the path of the forktree program, which it builds once.
+func Binary(t testing.TB) string { return built(t, product) }
+
+// LabBinary is Binary for forktree-lab.
+func LabBinary(t testing.TB) string { return built(t, lab) }
+
+// WithHooks makes a node one of the lab's, from its next start.
+func WithHooks(t testing.TB, spec *local.NodeSpec) {
+	spec.Binary, spec.Subcommand = LabBinary(t), []string{"lab", "node"}
+}
+
+func built(t testing.TB, binary func() (string, error)) string {
 	t.Helper()
 	path, err := binary()
 	if err != nil {

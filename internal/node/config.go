@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/fence"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/tracing"
 	"github.com/forktree/forktree/internal/transport"
@@ -77,8 +78,7 @@ type Hooks struct {
 	PublishStep func(label string)
 	WrapRuntime func(runtime.Runtime) runtime.Runtime
 	WrapGateway func(gateway.Handler) gateway.Handler
-	// ExtraRights breaks the quota, to show that the checker notices.
-	ExtraRights int
+	WrapRights  func([]quota.Parcel) []quota.Parcel
 	// Started is called once the node has caught up, before it serves.
 	Started func(*catalog.Catalog, *depot.Depot)
 }

@@ -23,8 +23,8 @@ func (l *loop) syncRights(f *function, view *catalog.View) {
 			parcels = append(parcels, quota.Parcel{ID: p.ID, Count: p.Count})
 		}
 	}
-	if l.Hooks.ExtraRights > 0 {
-		parcels = append(parcels, quota.Parcel{ID: "forged", Count: l.Hooks.ExtraRights})
+	if l.Hooks.WrapRights != nil {
+		parcels = l.Hooks.WrapRights(parcels)
 	}
 	before := f.pool.Status().Rights
 	if f.pool.SetRights(parcels); f.pool.Status().Rights != before {

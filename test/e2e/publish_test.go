@@ -65,7 +65,7 @@ func TestCrashAtEveryStepOfPublishing(t *testing.T) {
 	cluster := clustertest.Start(t, local.Config{
 		Sites:     []int{2, 1},
 		Args:      []string{noStandby},
-		Customize: func(spec *local.NodeSpec) { spec.Subcommand = []string{"lab", "node"} },
+		Customize: func(spec *local.NodeSpec) { clustertest.WithHooks(t, spec) },
 	})
 	first, witness, second := cluster.Node("s0-n0"), cluster.Node("s0-n1"), cluster.Node("s1-n0")
 	storing := []string{snapshot.StepCreated, snapshot.StepWritten, snapshot.StepSynced, snapshot.StepRenamed, snapshot.StepDirSynced}
@@ -128,7 +128,7 @@ func TestCrashAtEveryStepOfMovingACopyToASecondSite(t *testing.T) {
 	cluster := clustertest.Start(t, local.Config{
 		Sites:     []int{2, 1},
 		Args:      []string{noStandby},
-		Customize: func(spec *local.NodeSpec) { spec.Subcommand = []string{"lab", "node"} },
+		Customize: func(spec *local.NodeSpec) { clustertest.WithHooks(t, spec) },
 	})
 	first, victim := cluster.Node("s0-n0"), cluster.Node("s1-n0")
 	if err := victim.Kill(); err != nil {

@@ -134,12 +134,12 @@ func TestProductionNodeHasNoFaultHook(t *testing.T) {
 
 	// Hooks are fields of a struct, so only code can set them. The command's own
 	// code must neither name them nor reach any that does.
-	list := exec.Command("go", "list", "-deps", "./internal/cli")
+	list := exec.Command("go", "list", "-deps", "./cmd/forktree")
 	list.Dir = clustertest.Root(t)
 	if out, err = list.Output(); err != nil || strings.Contains(string(out), "/internal/lab") {
 		t.Errorf("the product imports the lab: %v\n%s", err, out)
 	}
-	search := exec.Command("grep", "-rlw", "Hooks", "--include=*.go", "cmd", "internal/cli", "internal/api", "internal/gateway", "internal/web")
+	search := exec.Command("grep", "-rlw", "Hooks", "--include=*.go", "cmd", "internal/cli", "internal/control", "internal/serve")
 	search.Dir = list.Dir
 	if out, _ = search.CombinedOutput(); len(out) > 0 {
 		t.Errorf("code that takes flags or requests names the hooks:\n%s", out)

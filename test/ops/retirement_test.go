@@ -168,7 +168,7 @@ func TestDrainOutlivesASuccessorThatCrashesAtAnyStep(t *testing.T) {
 	store.start(t.TempDir())
 	cluster := clustertest.Start(t, store.cluster([]int{2, 2}, noImages))
 	leaving, successor := cluster.Node("s0-n0"), cluster.Node("s0-n1") // the other copy is in s1
-	successor.Subcommand = []string{"lab", "node"}
+	clustertest.WithHooks(t, &successor.NodeSpec)
 	for _, step := range []string{publish.StepAsked, snapshot.StepCreated, snapshot.StepSynced, snapshot.StepRenamed, publish.StepStored} {
 		successor.Env = []string{"FORKTREE_LAB_CRASH_AT=" + step}
 		clustertest.Restart(t, successor)

@@ -66,7 +66,8 @@ func TestStoredCopiesThatMoveSlowlyCostAStopNoRequest(t *testing.T) {
 	cluster := clustertest.Start(t, local.Config{Sites: []int{3, 1}, Args: []string{noImages, "--drain-timeout=20s", "--drain-delay=0s"}})
 	leaving, successor := cluster.Node("s0-n2"), cluster.Node("s0-n0") // the other copy is in s1
 	for _, node := range []*local.Node{successor, cluster.Node("s0-n1")} {
-		node.Subcommand, node.Env = []string{"lab", "node"}, []string{"FORKTREE_LAB_CRASH_AT=never", "FORKTREE_LAB_STALL_AT=" + publish.StepMoving}
+		clustertest.WithHooks(t, &node.NodeSpec)
+		node.Env = []string{"FORKTREE_LAB_CRASH_AT=never", "FORKTREE_LAB_STALL_AT=" + publish.StepMoving}
 		clustertest.Restart(t, node)
 	}
 	leaving.Args = append([]string{"--room=0"}, leaving.Args...)

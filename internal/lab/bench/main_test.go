@@ -32,8 +32,8 @@ func runTests(m *testing.M) (err error) {
 		return err
 	}
 	defer remove()
-	binary = filepath.Join(dir, "forktree")
-	if output, err := exec.Command("go", "build", "-o", binary, filepath.Join(checkout, "cmd", "forktree")).CombinedOutput(); err != nil {
+	binary = filepath.Join(dir, "forktree-lab")
+	if output, err := exec.Command("go", "build", "-o", binary, filepath.Join(checkout, "cmd", "forktree-lab")).CombinedOutput(); err != nil {
 		return fmt.Errorf("build forktree: %w\n%s", err, output)
 	}
 	m.Run() // its result becomes the exit status

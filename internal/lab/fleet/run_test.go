@@ -22,7 +22,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // Each machine is an address of its own in 127/8, drawn so that runs do not meet.
 func TestRehearsalOnOneMachine(t *testing.T) {
-	dir, binary := t.TempDir(), clustertest.Binary(t)
+	dir, binary := t.TempDir(), clustertest.LabBinary(t)
 	s, _ := quietRun(t)
 	s.Events = []scenario.Event{{At: time.Second, Do: scenario.Kill, Target: scenario.AnyNode, Count: 1}}
 	layout, network := Layout{Nodes: s.Fleet.Nodes(), Port: 7700}, rand.IntN(1<<14)

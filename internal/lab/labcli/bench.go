@@ -32,7 +32,7 @@ promise was broken, an answer was wrong or the run was invalid.
 
 Policies:
 ` + policyList(),
-		Example: "  forktree bench scenarios/onsale-16.yaml --policy cold",
+		Example: "  forktree-lab bench scenarios/onsale-16.yaml --policy cold",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return runBench(cmd, args[0], flags) },
 	}

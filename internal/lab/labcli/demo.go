@@ -25,7 +25,7 @@ func demoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "demo",
 		Short:   "Run an on-sale with cold starts and with forks, side by side",
-		Example: "  forktree demo --out out/demo",
+		Example: "  forktree-lab demo --out out/demo",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runDemo(cmd, out) },
 	}
@@ -112,7 +112,7 @@ func demoScenario(m host.Machine) (*scenario.Scenario, error) {
 	}
 	nodes := (scenario.Fleet{Sites: sites}).NodeCount()
 	if need := nodes*nodeMB + spareMB; need > m.MemoryMB {
-		return nil, fmt.Errorf("the demo needs %d MB of memory and this machine has %d; try `forktree bench` on a scenario with a smaller heap_mb", need, m.MemoryMB)
+		return nil, fmt.Errorf("the demo needs %d MB of memory and this machine has %d; try `forktree-lab bench` on a scenario with a smaller heap_mb", need, m.MemoryMB)
 	}
 	// Fewer buyers each hold an instance for longer, as if waiting for a
 	// payment provider, so that a small machine still needs many instances.

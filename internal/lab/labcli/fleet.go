@@ -21,7 +21,7 @@ func fleetCommand() *cobra.Command {
 		Long: `Start "probe" or "run" on every machine, by whatever means you manage them with,
 collect the small file that each writes, and give those to "floor" or "merge".
 docs/lab.md has the whole procedure.`,
-		Example: "  forktree fleet merge scenarios/onsale-16.yaml summaries/*.json.gz",
+		Example: "  forktree-lab fleet merge scenarios/onsale-16.yaml summaries/*.json.gz",
 	}
 	cmd.AddCommand(withJSON(probeCommand(), "the probe"), withJSON(floorCommand(), "the figures"),
 		withJSON(fleetRunCommand(), "the machine's summary"), withJSON(mergeCommand(), "the report"))
@@ -63,7 +63,7 @@ func probeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "probe SCENARIO.yaml",
 		Short:   "Measure this machine's links, processor and memory, while all others do",
-		Example: "  forktree fleet probe scenarios/onsale-16.yaml --hosts hosts --host edge1 --start $START",
+		Example: "  forktree-lab fleet probe scenarios/onsale-16.yaml --hosts hosts --host edge1 --start $START",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			_, layout, node, err := where.resolve(cmd, args[0])
@@ -91,7 +91,7 @@ func floorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "floor PROBE...",
 		Short:   "Sum up a fleet's probes, and work out the least time that a fork can take",
-		Example: "  forktree fleet floor probes/*.json.gz --costs costs.yaml",
+		Example: "  forktree-lab fleet floor probes/*.json.gz --costs costs.yaml",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			probes, err := fleet.ReadFiles[fleet.Probe](paths)
@@ -127,7 +127,7 @@ func fleetRunCommand() *cobra.Command {
 the load, and writes a summary when the run has ended. Exactly one machine needs
 --conduct: it deploys, starts the first instances and sets the start time. A
 machine without --host has no node.`,
-		Example: "  forktree fleet run scenarios/onsale-16.yaml --hosts hosts --host edge1",
+		Example: "  forktree-lab fleet run scenarios/onsale-16.yaml --hosts hosts --host edge1",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			o.NodeArgs, o.Log = args[1:], slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
@@ -197,7 +197,7 @@ func mergeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "merge SCENARIO.yaml SUMMARY...",
 		Short:   "Check the promises over all machines' summaries, and write the report",
-		Example: "  forktree fleet merge scenarios/onsale-100.yaml collected/*/summary.json.gz --out out/onsale-100",
+		Example: "  forktree-lab fleet merge scenarios/onsale-100.yaml collected/*/summary.json.gz --out out/onsale-100",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := loadScenario(cmd, args[0])

@@ -25,7 +25,7 @@ func TestEveryCommandHasJSON(t *testing.T) {
 			check(cmd.Commands())
 		}
 	}
-	check(Commands())
+	check(Root().Commands())
 }
 
 func TestJSONIsAloneOnStandardOutput(t *testing.T) {

@@ -12,14 +12,16 @@ import (
 	"github.com/forktree/forktree/internal/lab/load"
 )
 
-// Commands returns what to add to the program's own commands.
-func Commands() []*cobra.Command {
+// Root returns the forktree-lab program.
+func Root() *cobra.Command {
+	root := cli.NewProgram("forktree-lab", "Measure forktree, and check its promises under faults")
 	lab := &cobra.Command{Use: "lab", Short: "Processes that a bench run starts", Hidden: true}
 	lab.AddCommand(nodeCommand(), loadCommand(), costsCommand())
-	return []*cobra.Command{
+	root.AddCommand(
 		withJSON(benchCommand(), "the report"), withJSON(soakCommand(), "the verdict"), withJSON(simCommand(), "the report"),
 		fleetCommand(), withJSON(demoCommand(), "both reports"), lab,
-	}
+	)
+	return root
 }
 
 func nodeCommand() *cobra.Command {

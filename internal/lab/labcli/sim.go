@@ -39,7 +39,7 @@ the run was invalid.
 
 Policies:
 ` + policyList(),
-		Example: "  forktree sim scenarios/onsale-800.yaml --trace",
+		Example: "  forktree-lab sim scenarios/onsale-800.yaml --trace",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return runSim(cmd, args[0], flags) },
 	}

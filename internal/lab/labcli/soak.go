@@ -41,7 +41,7 @@ confirmed may be lost, and no warm-up may make one.
 
 It needs what bench needs, and writes the same files. The exit status is 1 if a
 promise was broken, an answer was wrong, or the fleet did not come back whole.`,
-		Example: "  forktree soak --seed 7 --for 30m",
+		Example: "  forktree-lab soak --seed 7 --for 30m",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runSoak(cmd, flags) },
 	}

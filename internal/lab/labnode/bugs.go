@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/node"
+	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
 )
 
@@ -55,7 +56,7 @@ func (b Bug) plant(config *node.Config) error {
 	case PhantomInstances:
 		hooks.WrapRuntime = func(r runtime.Runtime) runtime.Runtime { return &phantoms{Runtime: r} }
 	case ExtraRights:
-		hooks.ExtraRights = 1
+		hooks.WrapRights = func(held []quota.Parcel) []quota.Parcel { return append(held, quota.Parcel{ID: "forged", Count: 1}) }
 	case ExtraSlots:
 		config.Slots += depot.DefaultSlots
 	default:

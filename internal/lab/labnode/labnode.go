@@ -1,5 +1,5 @@
 // Package labnode fits a node out for experiments. It is the only code
-// that sets node.Hooks, and only `forktree lab node` calls it, so a production
+// that sets node.Hooks, and only `forktree-lab lab node` calls it, so a production
 // node cannot be given a rival's policy, a fault or a bug.
 package labnode
 
@@ -17,7 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 )
 
-// FlagName is the flag of `forktree lab node` that carries Settings.
+// FlagName is the flag of `forktree-lab lab node` that carries Settings.
 const FlagName = "lab"
 
 // CrashAtVariable names an environment variable. The node kills itself on
