@@ -46,9 +46,9 @@ demo: build
 bench: build
 	bin/forktree-lab bench $(SCENARIO)
 
-# Remakes internal/api/apiv1 from the .proto files. buf stays out of go.mod.
+# Remakes internal/control/api/apiv1 from the .proto files. buf stays out of go.mod.
 generate:
-	cd internal/api && go run $(BUF) lint && go run $(BUF) generate
+	cd internal/control/api && go run $(BUF) lint && go run $(BUF) generate
 
 # Remakes the agents that renew a cloned server's random numbers. They are kept built, since they need more compilers.
 generate-agents:

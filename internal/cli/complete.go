@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/control/api/client"
 )
 
 // completionPatience keeps a cluster that is away from hanging the shell.

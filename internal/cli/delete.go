@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/control/api/client"
 )
 
 func deleteCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/doctor"
+	"github.com/forktree/forktree/internal/cli/doctor"
 )
 
 func doctorCommand() *cobra.Command {

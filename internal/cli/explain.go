@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/api/client"
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 func explainCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/forktree/forktree/internal/cli/scaffold"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/scaffold"
 )
 
 func newCommand() *cobra.Command {

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/identity"
-	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/node"
-	"github.com/forktree/forktree/internal/output"
+	"github.com/forktree/forktree/internal/peer/identity"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
 	"github.com/forktree/forktree/internal/plan/standby"
+	"github.com/forktree/forktree/internal/runtime/output"
 )
 
 // nodeLimits are the settings that `up` passes on to its nodes.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/peer/identity"
 )
 
 // An unset variable in a unit file gives --site= with nothing after it.

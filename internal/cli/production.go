@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/node"
 	"github.com/forktree/forktree/internal/plan/fencing"
+	"github.com/forktree/forktree/internal/serve/gateway"
 )
 
 // productionFlags are those of `node` that docs/operations.md and docs/gateway.md explain.

@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/control/api/client"
 )
 
 // Exit codes.

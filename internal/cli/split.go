@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 )
 
 // printSplits warns of nodes that run but cannot reach each other, or that

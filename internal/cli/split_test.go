@@ -3,7 +3,7 @@ package cli
 import (
 	"os"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 )
 
 func Example_splits() {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/peer/identity"
 )
 
 func tokenCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/linkmodel"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 type upOptions struct {

@@ -4,15 +4,15 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/fence"
-	"github.com/forktree/forktree/internal/gateway"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/fence"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/tracing"
-	"github.com/forktree/forktree/internal/transport"
+	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
 
 // Config describes one node.

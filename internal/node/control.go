@@ -7,9 +7,9 @@ import (
 	"net"
 	"sync"
 
-	"github.com/forktree/forktree/internal/identity"
-	"github.com/forktree/forktree/internal/lobby"
-	"github.com/forktree/forktree/internal/transport"
+	"github.com/forktree/forktree/internal/peer/identity"
+	"github.com/forktree/forktree/internal/peer/lobby"
+	"github.com/forktree/forktree/internal/peer/transport"
 )
 
 // listenControl opens the control port. The commands speak TLS to it everywhere,

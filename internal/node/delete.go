@@ -1,10 +1,10 @@
 package node
 
 import (
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/quota"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
 // A name keeps its pool through a deletion. So the instances of a deleted

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/api"
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/gateway"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/control/api"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A phase is how far a node is out of service. Others get ready to do its work

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"github.com/forktree/forktree/internal/fence"
+	"github.com/forktree/forktree/internal/control/fence"
 	"github.com/forktree/forktree/internal/plan/fencing"
 )
 

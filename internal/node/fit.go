@@ -3,13 +3,13 @@ package node
 import (
 	"time"
 
-	"github.com/forktree/forktree/internal/dispatch"
-	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // refitEvery is how soon a node notices that packages were installed or upgraded.

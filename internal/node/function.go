@@ -6,17 +6,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/dispatch"
-	"github.com/forktree/forktree/internal/gateway"
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/calendar"
+	"github.com/forktree/forktree/internal/plan/readiness"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/standby"
 	"github.com/forktree/forktree/internal/plan/takeover"
-	"github.com/forktree/forktree/internal/readiness"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/serve/gateway"
 )
 
 // A function is one deployed function's parts on this node.

@@ -4,17 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/dispatch"
-	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A holding is what the node has of one snapshot.

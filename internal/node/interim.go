@@ -4,13 +4,13 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/takeover"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
 // A replacedRevision was the main one when the node began to copy it. The catalog may no longer list it.

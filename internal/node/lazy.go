@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/plan/workset"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // forecastEvery is how often the forecast of an arriving image is renewed. A working

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/heat"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // inboxSize holds several rounds of messages from a few hundred sites. Beyond

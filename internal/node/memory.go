@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/metrics"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/telemetry/metrics"
 )
 
 var forkModes = []string{event.ModeLocal, event.ModeLazy, event.ModeFull, event.ModeCold}

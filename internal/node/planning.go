@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/cores"
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // observe is all that the agent learns of the node.

@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/readiness"
+	"github.com/forktree/forktree/internal/plan/readiness"
 )
 
 // publishReadiness shows other goroutines what the node could do for each function.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/plan/quota"
 )
 

@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/panics"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/peer/wallclock"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
-	"github.com/forktree/forktree/internal/wallclock"
+	"github.com/forktree/forktree/internal/sys/panics"
 )
 
 const (

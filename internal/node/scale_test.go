@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/control/catalog"
 )
 
 func TestLastScaleRequestIsRecordedAfterAnOutageOfAnyLength(t *testing.T) {

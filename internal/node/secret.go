@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/runtime/process"
 )
 

@@ -7,17 +7,17 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/forktree/forktree/internal/api"
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/cores"
-	"github.com/forktree/forktree/internal/gateway"
-	"github.com/forktree/forktree/internal/identity"
-	"github.com/forktree/forktree/internal/lobby"
-	"github.com/forktree/forktree/internal/metrics"
+	"github.com/forktree/forktree/internal/control/api"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/publish"
+	"github.com/forktree/forktree/internal/control/web"
+	"github.com/forktree/forktree/internal/peer/identity"
+	"github.com/forktree/forktree/internal/peer/lobby"
+	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/publish"
-	"github.com/forktree/forktree/internal/transport"
-	"github.com/forktree/forktree/internal/web"
+	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/telemetry/metrics"
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.

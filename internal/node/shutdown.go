@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/api"
-	"github.com/forktree/forktree/internal/gateway"
+	"github.com/forktree/forktree/internal/control/api"
+	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/publish"
+	"github.com/forktree/forktree/internal/serve/gateway"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/forktree/forktree/internal/transport/speedtest"
+	"github.com/forktree/forktree/internal/peer/transport/speedtest"
 )
 
 // testSpeed measures the node's link, for the agent. Peers that are down, or too old to

@@ -3,8 +3,8 @@ package node
 import (
 	"slices"
 
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/standby"
 )

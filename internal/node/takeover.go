@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // hasShare reports whether a snapshot should get any of the function's traffic.

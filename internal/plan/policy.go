@@ -3,11 +3,11 @@ package plan
 import (
 	"slices"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/tree"
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A Policy makes the choices that rivals make differently. All nodes of a cluster use

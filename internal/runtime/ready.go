@@ -1,6 +1,6 @@
 package runtime
 
-import "github.com/forktree/forktree/internal/image"
+import "github.com/forktree/forktree/internal/memory/image"
 
 // A Readier is a Runtime that can do a part of Clone as soon as a node has an image.
 // Clone also works without it.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"io"
 
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // A Refresher is a Runtime that can make a new snapshot from an old one.

@@ -9,9 +9,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // A Runtime turns artifacts into snapshots, and starts instances from those: as

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // A Set is several runtimes as one. It chooses by the name that a manifest or

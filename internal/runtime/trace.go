@@ -1,6 +1,6 @@
 package runtime
 
-import "github.com/forktree/forktree/internal/snapshot"
+import "github.com/forktree/forktree/internal/memory/snapshot"
 
 // A Tracer is an Instance that can say what it has read, if its CloneSpec asked for that.
 type Tracer interface {

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/forktree/forktree/internal/pgpool"
+	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
 )
 
 func TestSessionLastsOnlyAsTheProgramOrTheAddressSays(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/pgpool"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
 

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/serve/gateway"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // The bots' requests last for twice the deadline, and there are enough of them to hold

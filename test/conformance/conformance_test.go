@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 const patience = time.Minute

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // An upstream is all the services that one shop calls. It keeps each line of each

@@ -25,10 +25,10 @@ import (
 	"github.com/bytecodealliance/wasmtime-go/v48"
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

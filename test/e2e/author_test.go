@@ -16,10 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 var curiousModule struct {

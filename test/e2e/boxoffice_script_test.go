@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestBoxOfficeScriptDeletesOnlyItsOwnFolder(t *testing.T) {

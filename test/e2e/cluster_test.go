@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestOneNodeCannotPublish(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/image"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // TestCommands follows one cluster from up to down.

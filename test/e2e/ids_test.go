@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // withLibraries builds a function that uses other people's libraries.

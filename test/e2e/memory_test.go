@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestOneRequestCannotPassTheNodesMemoryLimit(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // TestNodesStartedByHand does what an operator does on real servers. The

@@ -11,14 +11,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/api/client"
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/publish"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func checkoutVersion(t *testing.T, version int) (manifest.Function, []byte) {

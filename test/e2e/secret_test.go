@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func (sh *shell) setSecret(name, value string) {

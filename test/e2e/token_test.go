@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/peer/identity"
 )
 
 func TestTokenIsNotSentToWhoeverBindsADeadNodesPort(t *testing.T) {

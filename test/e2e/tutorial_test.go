@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // A step is a command of a document, and the lines shown under it.

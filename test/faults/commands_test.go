@@ -18,9 +18,9 @@ import (
 	"connectrpc.com/connect"
 	"github.com/anishathalye/porcupine"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/api/client"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/client"
 )
 
 var (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // The hold fills the quota, so no instance can have a successor, and none may go.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/linkmodel"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

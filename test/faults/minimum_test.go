@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 const minimumUnderLoad, askedBesideIt = 8, 5

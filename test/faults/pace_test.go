@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // A pace is a clock that runs as fast as the machine does. It moves on by one

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func awaitPlanners(t *testing.T, tr *trial.Trial, site string, want int) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // Only a running etcd lets replaced snapshots be collected, so they must leave it room to start.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // nineNodes has three sites. The service time is long and spent asleep, so the

@@ -20,10 +20,10 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/debimage"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func layer(t testing.TB, write func(*tar.Writer) error) v1.Layer {

@@ -18,13 +18,13 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/lab/debimage"
-	"github.com/forktree/forktree/internal/linkmodel"
-	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 var serveFor = flag.Duration("serve-for", time.Minute, "how long each server's clones must answer rightly")

@@ -13,17 +13,16 @@ const module = "github.com/forktree/forktree/"
 // layers lists the packages under internal/ from the top down. One may import
 // those of its own layer, and those below.
 var layers = [][]string{
-	{"lab", "clustertest"},
-	{"cli", "local", "doctor", "scaffold"},
+	{"lab", "testkit"},
+	{"cli"},
 	{"node"},
-	{"api", "publish", "fence", "wallclock", "web", "metrics"},
-	{"gateway", "dispatch", "mesh"},
-	{"runtime", "sandbox", "outbound", "connlimit", "pgpool", "output"},
-	{"catalog"},
-	{"depot", "link", "reserve", "image", "snapshot"},
-	{"transport", "identity", "linkmodel"},
-	{"plan", "readiness"},
-	{"manifest", "abi", "event", "hop", "cores", "lobby", "panics", "poll", "rawio", "seccomp", "tracing", "testenv"},
+	{"control"},
+	{"serve"},
+	{"runtime"},
+	{"memory"},
+	{"peer"},
+	{"plan"},
+	{"manifest", "abi", "telemetry", "sys"},
 }
 
 // imports returns what each of the module's packages imports, tests aside.
@@ -43,6 +42,9 @@ func imports(t *testing.T) map[string][]string {
 func under(path, parent string) bool { return path == parent || strings.HasPrefix(path, parent+"/") }
 
 func layerOf(path string) int {
+	if path == "internal/testkit/testenv" { // it imports nothing of ours, and every layer's fakes use it
+		return len(layers) - 1
+	}
 	return slices.IndexFunc(layers, func(layer []string) bool {
 		return slices.ContainsFunc(layer, func(name string) bool { return under(path, "internal/"+name) })
 	})
@@ -64,11 +66,25 @@ func TestImportsPointDown(t *testing.T) {
 	}
 }
 
+func TestProductLinksNoLabAndNoTestKit(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", module+"cmd/forktree").Output()
+	linked := strings.Fields(strings.ReplaceAll(string(out), module, "./"))
+	if err != nil || !slices.Contains(linked, "./internal/node") {
+		t.Fatalf("the product's packages are %v: %v", linked, err)
+	}
+	for _, path := range linked {
+		fake := strings.HasPrefix(path, "./") && strings.HasSuffix(path, "test") && path != "./internal/peer/transport/speedtest"
+		if fake || under(path, "./internal/lab") || under(path, "./internal/testkit") {
+			t.Errorf("forktree links %s", path)
+		}
+	}
+}
+
 func TestDecisionsDoNoIO(t *testing.T) {
 	for path, imported := range imports(t) {
 		for _, other := range imported {
 			banned := slices.ContainsFunc([]string{"os", "net", "io", "sync", "syscall", "log"}, func(p string) bool { return under(other, p) })
-			if (under(path, "internal/plan") || under(path, "internal/readiness")) && banned {
+			if under(path, "internal/plan") && banned {
 				t.Errorf("%s imports %s", path, other)
 			}
 		}
@@ -77,7 +93,7 @@ func TestDecisionsDoNoIO(t *testing.T) {
 
 func TestOnlyTheCatalogKnowsEtcd(t *testing.T) {
 	for path, imported := range imports(t) {
-		if !under(path, "internal/catalog") && slices.ContainsFunc(imported, func(other string) bool { return under(other, "go.etcd.io") }) {
+		if !under(path, "internal/control/catalog") && slices.ContainsFunc(imported, func(other string) bool { return under(other, "go.etcd.io") }) {
 			t.Errorf("%s imports etcd", path)
 		}
 	}

@@ -1,5 +1,5 @@
 /*
- * The ledger of quota rights for one function, as internal/catalog and
+ * The ledger of quota rights for one function, as internal/control/catalog and
  * internal/plan/quota keep it. Names in comments are those of the Go code.
  *
  * etcd is one copy of the truth, which loses no confirmed write. Everything else

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // The larger budgets reach more interleavings; how many was not recorded. They are off for their time and memory. Search

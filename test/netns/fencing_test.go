@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/plan/fencing"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // The kernel drops all packets between one node and the others, and none of its buyers'. No node can tell that

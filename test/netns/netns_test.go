@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 const checkout = "checkout"

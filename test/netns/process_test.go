@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // Each node has its own network, mounts and folder, so all that a clone has of

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // These tests follow the recipes of docs/recovery.md.

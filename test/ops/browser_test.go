@@ -15,7 +15,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // Set this to look at the dashboard after changing it. It is off because no check needs the pictures. It has no

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api"
-	"github.com/forktree/forktree/internal/api/client"
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api"
+	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/control/web"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/linkmodel"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/web"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 func dashboardLink(t *testing.T, tr *trial.Trial, node *local.Node) string {

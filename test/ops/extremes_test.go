@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/local"
 )
 
 func TestExtremeScaleRequestsSpoilNoLaterOne(t *testing.T) {

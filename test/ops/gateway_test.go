@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // writeCertificate leaves a self-signed path.crt and path.key, for servers and clients alike.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func awaitTwoCopies(t *testing.T, cluster *local.Cluster, snapshot string) (holders []string) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/local"
 )
 
 func awaitReadiness(t *testing.T, tr *trial.Trial, holds func(*apiv1.Readiness) bool) *apiv1.StatusResponse {

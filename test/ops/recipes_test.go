@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/identity"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/peer/identity"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // These tests follow the recipes of docs/operations.md and docs/recovery.md, with revisions that lie on different nodes.

@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/publish"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // noImages keeps standby memory from standing in for a stored copy.

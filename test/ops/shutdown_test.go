@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/client"
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/linkmodel"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/publish"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestRequestThatOutlastsAStopGetsAnError(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestStoppingNodeHandsOverTheOnlyRightAfterTheOthersStall(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // etcdChildOf returns the id of the process that is a node's voter.

@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestStoppingAVoterThatEtcdCannotSpareAsksForForce(t *testing.T) {

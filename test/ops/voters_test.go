@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // The lone voter is not the first of the three by name, so its number in etcd changes too.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // A node gives a connection ten seconds to show a token, and those pass while it is frozen too.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestServersRefreshNamesTheRevisionThatUndoesIt(t *testing.T) {

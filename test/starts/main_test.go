@@ -16,13 +16,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/clustertest"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

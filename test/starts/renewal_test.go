@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/client"
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 func TestRenewalBringsNewPricesToBothSidesOfASplitAndLosesNoRequest(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/local"
 )
 
 // flipsPerFile is enough to spoil a file's body, and not only its slack.

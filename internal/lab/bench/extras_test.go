@@ -8,7 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/lab/policy"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestEveryExtra(t *testing.T) {

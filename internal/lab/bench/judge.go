@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/local"
 )
 
 // A judge tells the promise checker what the harness does and hears.

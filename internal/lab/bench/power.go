@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/power"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/local"
 )
 
 // bootTime is how long a fenced node stays off if no fault keeps it down.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/report"
-	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
 )
 
 // samples are readings that must be taken at the right moment. Each field has

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // settle gives the fleet up to scenario.Settle to finish what it has begun.

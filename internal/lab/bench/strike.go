@@ -11,12 +11,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/fault"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // lookPatience is how long a fault waits for fresh word from the nodes before

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/report"
-	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // Config is what the harness set up.

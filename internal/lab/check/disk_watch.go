@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // maxHeldBytes bounds the disk space of deleted files that are held open.

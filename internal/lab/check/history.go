@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // History is one machine's record of a run. It survives encoding as JSON.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 func at(seconds float64) time.Time {

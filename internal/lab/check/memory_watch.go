@@ -11,7 +11,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // A memory file may go from one snapshot to another, so its name cannot say whose bytes it

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // ScaleOutLimit is the promised time to a result.

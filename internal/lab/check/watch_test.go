@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // TestMain lets the test binary stand in for a node or an instance. For each

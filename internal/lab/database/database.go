@@ -17,7 +17,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // Needs says what must be installed.

@@ -6,7 +6,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // A Fleet is what the harness sees at the moment an event fires.

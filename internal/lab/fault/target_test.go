@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // midFork has two publishers, a0 and b0, each feeding the node next to it.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/report"
-	"github.com/forktree/forktree/internal/poll"
-	"github.com/forktree/forktree/internal/transport"
+	"github.com/forktree/forktree/internal/peer/transport"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A fleetClock is the one on which all machines' records are compared: that of

@@ -8,7 +8,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 func (m *machine) readJournal() error {

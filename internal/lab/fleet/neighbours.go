@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 const greetEvery = 10 * time.Second

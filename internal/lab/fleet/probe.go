@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/lab/host"
-	"github.com/forktree/forktree/internal/poll"
-	"github.com/forktree/forktree/internal/transport"
+	"github.com/forktree/forktree/internal/peer/transport"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A probe's steps follow the wall clock, so that all machines take each

@@ -15,8 +15,8 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/forktree/forktree/internal/lab/host"
-	"github.com/forktree/forktree/internal/poll"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // The steps in this file measure what a machine's processor pays for work like

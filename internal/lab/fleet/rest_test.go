@@ -3,7 +3,7 @@ package fleet
 import (
 	"testing"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 )
 
 func TestRestIsJudgedByEachNodesLatestAnswer(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // slowOwnLink caps the node's link if it is one of the scenario's slow nodes,

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 const (

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/depot"
-	"github.com/forktree/forktree/internal/gateway"
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/node"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/serve/gateway"
 )
 
 // A Bug breaks one promise on purpose, to show that the checker notices.

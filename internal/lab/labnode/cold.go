@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // coldRuntime makes a new instance take as long as a cold start, at no other

@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/node"
 	"github.com/forktree/forktree/internal/runtime"
 )

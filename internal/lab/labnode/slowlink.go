@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/forktree/forktree/internal/rawio"
-	"github.com/forktree/forktree/internal/transport"
+	"github.com/forktree/forktree/internal/peer/transport"
+	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
 const (

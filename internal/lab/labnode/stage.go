@@ -4,11 +4,11 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/forktree/forktree/internal/catalog"
-	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/poll"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 const stagePeriod = 100 * time.Millisecond

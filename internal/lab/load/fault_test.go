@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/load"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // raw writes pieces straight to the connection, a moment apart. If hold is

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/rawio"
+	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
 // A poller waits on many non-blocking sockets from one thread.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // Orders returns when each node was first chosen to take an image, standby copies

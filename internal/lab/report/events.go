@@ -3,7 +3,7 @@ package report
 import (
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A LoggedEvent is an event and the node that logged it.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A Placement is the time from a planner's choice of a node until the node had the whole

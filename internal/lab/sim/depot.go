@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/workset"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // The behaviour in this file mirrors package depot.

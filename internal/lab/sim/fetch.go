@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // These, and the behaviour in this file, mirror package link.

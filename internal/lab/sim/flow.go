@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/transport"
 )
 
 // flowStep is the resolution of bulk transfers.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // functionTimeout is the example's: an instance that holds a request for longer is killed.

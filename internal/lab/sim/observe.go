@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A loggedEvent is one node's event, at a time on the world's clock.

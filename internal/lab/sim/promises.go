@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // The simulator sees everything, so it checks each promise at the moment when it

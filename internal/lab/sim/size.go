@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
-	chunked "github.com/forktree/forktree/internal/snapshot"
+	chunked "github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // runChunks is how many chunks the simulator moves as one, as package link asks for them.

@@ -7,7 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/fault"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	chunked "github.com/forktree/forktree/internal/snapshot"
+	chunked "github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // fire carries out the scenario's event at an index.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A siteStep is one function in one site during one step of the run.

@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/workset"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // The behaviour in this file mirrors dispatch's tracing, image's working set and node's forecasts.

@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/check"
-	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // Struck tells the checker of a fault that is about to hit. Call over when it has ended.

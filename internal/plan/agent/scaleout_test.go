@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 func TestAutomaticScaleOutDoesNotEndOnReportsOlderThanItself(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A site's members carry an open scale-out over to its next planner. That fails if the

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A Planner is one node's memory of its demand, its speed and its orders.

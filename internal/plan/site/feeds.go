@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/tree"
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // attach puts the joiners in groups, and gives each its feed and its mode.

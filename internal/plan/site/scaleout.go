@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // trackScaleOut opens a scale-out when demand calls for more instances than are

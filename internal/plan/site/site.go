@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // A Planner remembers a site's plans between steps. Tell it of each report with

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 )
 
 // A destination is where a call went, and whether it did any work there.

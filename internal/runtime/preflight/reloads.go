@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 )
 
 // Reloads follows the calls with which a new clone catches up, if its revision was published before max_age existed.

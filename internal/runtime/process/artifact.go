@@ -9,7 +9,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/memory/image"
 )
 
 // Artifact implements runtime.Runtime.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/warden"

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/hop"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/sys/hop"
 )
 
 const (

@@ -12,15 +12,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/dispatch"
-	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // describeMapping defines a Python function that returns a line of a mapping's entry in smaps.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // startDNS runs a name server that knows only what the options tell it.

@@ -3,7 +3,7 @@ package process_test
 import (
 	"testing"
 
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // uWSGI loads the interpreter as a plug-in, long after its own start.

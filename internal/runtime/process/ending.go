@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/forktree/forktree/internal/image"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 var (

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/lab/oracle"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 var examples = []string{"checkout-node", "seats-python", "seats-java", "seats-go"}

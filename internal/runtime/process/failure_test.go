@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 func TestWarmFailsWithCauseAndCure(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // stateWith returns the subject's state with some fields replaced. A nil value takes one out.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // spareOneIn is the part of its lanes that an instance may lose to requests whose end it will never hear of.

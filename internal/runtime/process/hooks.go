@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A hook's request has these, the seed only after a clone. A gateway strips them from clients'.

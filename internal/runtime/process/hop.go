@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"net/textproto"
 
-	"github.com/forktree/forktree/internal/hop"
+	"github.com/forktree/forktree/internal/sys/hop"
 )
 
 // A headerTap bounds a response's header, and keeps its text. Package http drops

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/output"
+	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 )

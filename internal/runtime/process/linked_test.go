@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 const ownOptVariable = "FORKTREE_TEST_OWN_OPT"

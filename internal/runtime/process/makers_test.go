@@ -7,7 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // These files keep their state as those of the real packages do, under the names that the agent looks for.

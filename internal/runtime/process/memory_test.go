@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/memory/image/imagetest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"golang.org/x/sys/unix"

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/memory/image/imagetest"
 )
 
 // The kernel writes a signal's frame as soon as CRIU lets go of a thread. This stack ends in the middle of a page.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // compiledServer takes its variables, what it does for each request, and the text with which it answers /draw.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/output"
+	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // These servers have drivers with the files, classes and methods of the real ones. Each answers with the id that it would send.

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/database"
-	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // A provider is a host that the unruly server calls, and that remembers each call.

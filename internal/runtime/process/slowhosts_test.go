@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime/process"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // The server writes until every buffer on the way is full, and the host begins to read only later.

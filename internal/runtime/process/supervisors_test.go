@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func needPackages(t *testing.T, names ...string) {

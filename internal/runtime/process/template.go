@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/pgpool"
+	"github.com/forktree/forktree/internal/memory/image/imagetest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // A callerRig runs the guest in testdata/caller, beside a database and a host.

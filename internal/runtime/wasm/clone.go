@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
-	"github.com/forktree/forktree/internal/image"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // extentOf is the size of a snapshot's memory.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/forktree/forktree/internal/image/memfile"
+	"github.com/forktree/forktree/internal/memory/image/memfile"
 )
 
 // cachedModules is small because each holds tens of megabytes of memory.

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A replica maps the code that was compiled at the deploy, and takes all the steps that lead to a clone in one

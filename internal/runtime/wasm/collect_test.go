@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // sellAmidGarbage has each buyer followed by 2 MB of garbage.

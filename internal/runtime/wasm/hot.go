@@ -6,7 +6,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // eachTouched reads the clone's page table, and calls visit with the offset of each

@@ -14,14 +14,14 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/outbound"
-	"github.com/forktree/forktree/internal/output"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/outbound"
+	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 var (

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/image"
-	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/image/imagetest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"

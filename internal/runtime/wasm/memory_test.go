@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 func awaitRetiring(t *testing.T, instance runtime.Instance) {

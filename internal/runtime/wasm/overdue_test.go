@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func timeOut(t *testing.T, clone runtime.Instance, uri string) {

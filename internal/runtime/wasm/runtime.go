@@ -14,13 +14,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/outbound"
-	"github.com/forktree/forktree/internal/pgpool"
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/outbound"
+	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
+	"github.com/forktree/forktree/internal/runtime/wasm/sandbox"
 	"github.com/forktree/forktree/internal/runtime/wasm/worker"
-	"github.com/forktree/forktree/internal/sandbox"
-	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // RunWorkerIfAsked, as the first call in main or TestMain, marks the binary as

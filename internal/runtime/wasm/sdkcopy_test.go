@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/forktree/forktree/internal/cli/scaffold"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/wasm"
-	"github.com/forktree/forktree/internal/scaffold"
 )
 
 func TestProjectIsBuiltWithThisSDKWhateverItsCopy(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/outbound"
-	"github.com/forktree/forktree/internal/pgpool"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 

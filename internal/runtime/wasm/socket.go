@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/rawio"
+	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
 // A socket is the node's end of a worker's socket pair. It waits in Go's poller,

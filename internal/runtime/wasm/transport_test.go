@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestNodeConnectsWithinATransportsLimits(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
-	"github.com/forktree/forktree/internal/outbound"
-	"github.com/forktree/forktree/internal/output"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/outbound"
+	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // examine returns the capture's contents if it and its trial clones pass, or else one refusal that adds to found.

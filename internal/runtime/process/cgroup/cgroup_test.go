@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // The main thread must not be the one that a test locks.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/process/criu/specimen"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestCloneThatIsGivenAnotherFileThanItsParentsNeverRuns(t *testing.T) {

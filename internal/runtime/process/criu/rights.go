@@ -16,7 +16,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
-	"github.com/forktree/forktree/internal/seccomp"
+	"github.com/forktree/forktree/internal/sys/seccomp"
 )
 
 // CRIU gives each thread its seccomp filters while it is still root, and cannot suspend them under

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forktree/forktree/internal/image/pager"
+	"github.com/forktree/forktree/internal/memory/image/pager"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime/process/criu/specimen"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/runtime/process/criu/shim"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestCRIUWorksWhereRegistersOutgrowItsBuffer(t *testing.T) {

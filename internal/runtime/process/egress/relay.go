@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 )
 
 const (

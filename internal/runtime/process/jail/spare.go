@@ -3,7 +3,7 @@ package jail
 import (
 	"time"
 
-	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // refillDelay keeps the making of a spare out of the way of the clone that took the last.

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestLoginIsNotSentInTheClearUnasked(t *testing.T) {

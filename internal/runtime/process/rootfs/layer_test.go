@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/image/memfile"
+	"github.com/forktree/forktree/internal/memory/image/memfile"
 )
 
 // layerOf reads entries such as "etc/", "file=text", "link->target", "hard=>target" and "char:name".

@@ -10,7 +10,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/seccomp"
+	"github.com/forktree/forktree/internal/sys/seccomp"
 )
 
 var absent, forbidden = seccomp.Fail(unix.ENOSYS), seccomp.Fail(unix.EPERM)

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/seccomp"
+	"github.com/forktree/forktree/internal/sys/seccomp"
 )
 
 // launcherName is the argv[0] of the process that becomes the server. Some settings

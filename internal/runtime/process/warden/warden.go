@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/image/pager"
+	"github.com/forktree/forktree/internal/memory/image/pager"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // Checkout returns the checkout example, with the given heap and no service

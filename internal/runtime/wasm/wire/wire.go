@@ -7,7 +7,7 @@ package wire
 import (
 	"time"
 
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/memory/image"
 )
 
 // WorkerName is a worker's argv[0], and is how it knows that it is one.

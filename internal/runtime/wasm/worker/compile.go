@@ -9,7 +9,7 @@ import (
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
-	"github.com/forktree/forktree/internal/sandbox"
+	"github.com/forktree/forktree/internal/runtime/wasm/sandbox"
 )
 
 // x86Level3 is the x86-64-v3 instruction set, in the compiler's words.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
-	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )

@@ -17,8 +17,8 @@ import (
 	"github.com/bytecodealliance/wasmtime-go/v48"
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/runtime/wasm/sandbox"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
-	"github.com/forktree/forktree/internal/sandbox"
 )
 
 // Starting here, and not from main, spares every worker the initialisers of

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime"
+)
+
+// Deploy implements FleetService.
+func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, stream *connect.ServerStream[apiv1.DeployResponse]) error {
+	var fn manifest.Function
+	if err := json.Unmarshal(request.ManifestJson, &fn); err != nil {
+		return errorf(connect.CodeInvalidArgument, "the manifest is not JSON of the expected shape: %w", err)
+	}
+	if err := fn.Validate(); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if fn.Clone.Mode == manifest.CloneImplied {
+		return errorf(connect.CodeInvalidArgument, "this forktree command is older than the cluster, and cannot say whether to clone; upgrade it")
+	}
+	rollout, err := s.rollout(ctx, request.Command, request.TrafficPercent)
+	if err != nil {
+		return err
+	}
+	_, known := s.config.Catalog.View().Functions[fn.Name]
+	if err := s.deploys.enter("deploys"); err != nil {
+		return err
+	}
+	defer s.deploys.leave()
+
+	artifact := upload{content: request.Artifact, release: func() {}}
+	if request.Upload != "" {
+		if artifact, err = s.uploads.take(request.Upload); err != nil {
+			return err
+		}
+	}
+	defer artifact.release()
+
+	progress := progressStream{stream: stream}
+	published, err := s.config.Publisher.Deploy(ctx, fn, artifact.content, rollout, progress.send)
+	if err != nil {
+		slog.Warn("a deploy failed", "function", fn.Name, "err", err)
+		return commandError(err)
+	}
+	if !known {
+		s.awaitGateways(ctx, fn.Name)
+	}
+	warn := runtime.Warner(func(step string) { progress.send(step, 0, 0) })
+	s.warnOfUnfit(ctx, published, warn)
+	warnOfShortAge(published, warn)
+	warnOfOtherLimits(s.config.Catalog.View(), fn, warn)
+	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
+		warn(warning)
+	}
+	return progress.finish(describeRevision(published, published.Generation))
+}
+
+// rollout checks what a deploy and a refresh both ask for.
+func (s *Server) rollout(ctx context.Context, given *apiv1.Command, percent *int32) (rollout catalog.Rollout, err error) {
+	if percent != nil {
+		if *percent < 0 || *percent > 100 {
+			return rollout, errorf(connect.CodeInvalidArgument, "the share of traffic must be from 0 to 100, not %d", *percent)
+		}
+		rollout.Percent = new(int(*percent))
+	}
+	cmd, err := s.command(ctx, given)
+	rollout.Since = cmd.Since
+	return rollout, err
+}
+
+// awaitGateways gives every node a moment to hear of a new function, so that
+// one that is well does not answer 404 after the deploy has returned.
+func (s *Server) awaitGateways(ctx context.Context, function string) {
+	fanOut(ctx, s, s.config.Catalog.View().Members, func(ctx context.Context, node apiv1.NodeServiceClient) (bool, error) {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			status, err := node.NodeStatus(ctx, &apiv1.NodeStatusRequest{})
+			if err != nil || status.Functions[function] != nil {
+				return err == nil, err
+			}
+		}
+		return false, ctx.Err()
+	})
+}
+
+// A progressStream sends every new step, and ten updates a second within one.
+type progressStream struct {
+	mu       sync.Mutex // guards the fields below
+	stream   *connect.ServerStream[apiv1.DeployResponse]
+	step     string
+	sent     time.Time
+	warnings []string
+}
+
+func (p *progressStream) send(step string, done, total int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if step == p.step && time.Since(p.sent) < 100*time.Millisecond {
+		return
+	}
+	if warning, ok := runtime.AsWarning(step); ok {
+		p.warnings = append(p.warnings, warning)
+	}
+	p.step, p.sent = step, time.Now()
+	p.stream.Send(&apiv1.DeployResponse{Step: step, Done: done, Total: total}) // a client that has gone ends the deploy's context
+}
+
+func (p *progressStream) finish(published *apiv1.Function) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	published.Warnings = p.warnings
+	return p.stream.Send(&apiv1.DeployResponse{Published: published})
+}
+
+// Store implements StoreService.
+func (s *Server) Store(ctx context.Context, request *apiv1.StoreRequest) (*apiv1.StoreResponse, error) {
+	m, err := snapshot.ParseManifest(request.Manifest)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := s.config.Publisher.Store(ctx, m, request.Sources); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return &apiv1.StoreResponse{}, nil
+}
+
+// HasCopy implements StoreService.
+func (s *Server) HasCopy(_ context.Context, request *apiv1.HasCopyRequest) (*apiv1.HasCopyResponse, error) {
+	id, err := snapshot.ParseID(request.Snapshot)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return &apiv1.HasCopyResponse{HasCopy: s.config.Publisher.HasCopy(id)}, nil
+}

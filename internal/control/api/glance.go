@@ -1,0 +1,136 @@
+package api
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/readiness"
+	"github.com/forktree/forktree/internal/telemetry/event"
+)
+
+// A Glance is all that the dashboard shows of a node, in a few hundred bytes.
+type Glance struct {
+	Name string `json:"name"`
+	// Uptime dates the counters by the node's own clock, so that rates do not
+	// depend on how long the glance took to come.
+	Uptime    float64  `json:"uptime"`
+	Heat      float64  `json:"heat"`
+	Roles     []string `json:"roles,omitempty"`
+	Draining  bool     `json:"draining,omitempty"`
+	Slots     int      `json:"slots"`
+	SlotsUsed int      `json:"slots_used,omitempty"`
+
+	Functions map[string]*FunctionGlance `json:"functions,omitempty"`
+}
+
+// A FunctionGlance is one function on one node.
+type FunctionGlance struct {
+	Rights   int    `json:"rights,omitempty"`
+	Offered  uint64 `json:"offered,omitempty"` // counted as they end, so none in flight looks lost
+	Answered uint64 `json:"answered,omitempty"`
+	// Instances are counted by mode, or as "starting".
+	Instances map[string]int `json:"instances,omitempty"`
+
+	// Of the main snapshot.
+	Stored bool         `json:"stored,omitempty"`
+	Image  *ImageGlance `json:"image,omitempty"`
+	Orphan event.Kind   `json:"orphan,omitempty"` // orphaned, rescued or image-lost
+
+	Readiness readiness.Node `json:"readiness,omitzero"`
+
+	ScaleOuts []ScaleOutGlance `json:"scale_outs,omitempty"` // that it planned lately
+}
+
+// An ImageGlance is a node's place in the fork tree.
+type ImageGlance struct {
+	Percent int    `json:"percent"`
+	Lazy    bool   `json:"lazy,omitempty"`
+	Standby bool   `json:"standby,omitempty"` // it comes, or came, slowly and ahead of demand
+	Source  string `json:"source,omitempty"`  // empty for a root
+}
+
+// A ScaleOutGlance is a scale-out, automatic if it has a site.
+type ScaleOutGlance struct {
+	ID      string    `json:"id"`
+	Site    string    `json:"site,omitempty"`
+	Began   time.Time `json:"began"`
+	Wanted  int       `json:"wanted"`
+	Ready   int       `json:"ready"`
+	Outcome string    `json:"outcome,omitempty"` // empty while it is open
+	Seconds float64   `json:"seconds,omitempty"`
+	Reason  string    `json:"reason,omitempty"`
+}
+
+func (s *Server) glance() *Glance {
+	state, stats := s.config.Backend.State(), s.config.Depot.Stats()
+	g := &Glance{
+		Name: s.config.Name, Uptime: time.Since(s.started).Round(time.Millisecond).Seconds(),
+		Heat: float64(int(state.Heat*100)) / 100, Draining: state.Draining,
+		Slots: stats.SlotsUsed + stats.SlotsFree, SlotsUsed: stats.SlotsUsed, Functions: map[string]*FunctionGlance{},
+	}
+	for role, plays := range map[string]bool{"planner": state.Planner == g.Name, "lead": state.Leads, "etcd leader": s.config.Catalog.IsLeader()} {
+		if plays {
+			g.Roles = append(g.Roles, role)
+		}
+	}
+	slices.Sort(g.Roles)
+
+	view, images, stored := s.config.Catalog.View(), s.config.Depot.Images(), s.config.Depot.Stored()
+	for name, f := range state.Functions {
+		id := view.Functions[name].Snapshot.ID()
+		fg := &FunctionGlance{Rights: f.Rights, Offered: f.Answered + f.Refused + f.Failed, Answered: f.Answered, Stored: slices.Contains(stored, id), Instances: map[string]int{}}
+		for _, image := range images {
+			if image.ID == id {
+				fg.Image = &ImageGlance{Percent: 100 * image.Have / image.Total, Lazy: image.Lazy, Standby: image.Standby || image.Ahead, Source: mainSource(image, stats.BytesReceived[id])}
+			}
+		}
+		fg.Readiness = f.Readiness
+		fg.Orphan, fg.ScaleOuts = s.digest.read(s.config, name, id.String())
+		g.Functions[name] = fg
+	}
+	for _, instance := range state.Instances {
+		if fg := g.Functions[instance.Function]; instance.Ready {
+			fg.Instances[instance.Mode]++
+		} else {
+			fg.Instances["starting"]++
+		}
+	}
+	return g
+}
+
+// scaleOutsDigested is how many of each function's scale-outs a planner shows.
+const scaleOutsDigested = 4
+
+// A digest follows the event log, so that a glance reads only what is new.
+type digest struct {
+	mu        sync.Mutex
+	seq       uint64
+	orphans   map[string]event.Kind       // by snapshot
+	scaleOuts map[string][]ScaleOutGlance // by function, oldest first
+}
+
+func (d *digest) read(config Config, function, snapshot string) (event.Kind, []ScaleOutGlance) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.orphans == nil {
+		d.orphans, d.scaleOuts = map[string]event.Kind{}, map[string][]ScaleOutGlance{}
+	}
+	for _, e := range config.Events.After(d.seq) {
+		switch d.seq = e.Seq; e.Kind {
+		case event.Orphaned, event.Rescued, event.ImageLost:
+			d.orphans[e.Snapshot] = e.Kind
+		case event.FetchStarted, event.Evicted:
+			delete(d.orphans, e.Snapshot)
+		case event.ScaleOutBegan, event.ScaleOutReady, event.ScaleOutFailed:
+			list := slices.DeleteFunc(d.scaleOuts[e.Function], func(s ScaleOutGlance) bool { return s.ID == e.ScaleOut })
+			d.scaleOuts[e.Function] = append(list[max(0, len(list)+1-scaleOutsDigested):], ScaleOutGlance{
+				ID: e.ScaleOut, Site: config.Site, Began: e.Time.Add(-e.Took), Wanted: e.Wanted, Ready: e.Ready,
+				Outcome: outcomeOf[e.Kind], Seconds: e.Took.Seconds(), Reason: e.Reason,
+			})
+		}
+	}
+	return d.orphans[snapshot], slices.Clone(d.scaleOuts[function])
+}
+
+var outcomeOf = map[event.Kind]string{event.ScaleOutReady: "ready", event.ScaleOutFailed: "failed"}

@@ -1,0 +1,139 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+)
+
+// NodeStatus implements NodeService.
+func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest) (*apiv1.NodeStatusResponse, error) {
+	state, view, stats := s.config.Backend.State(), s.config.Catalog.View(), s.config.Depot.Stats()
+	status := &apiv1.NodeStatusResponse{
+		Name: s.config.Name, Site: s.config.Site, Started: timestamppb.New(s.started),
+		Planner: state.Planner, LeadsPlanners: state.Leads, LeadsEtcd: s.config.Catalog.IsLeader(),
+		Lead: state.Lead, ReachesThroughOthers: state.ReachesThroughOthers, UnreachableSites: state.UnreachableSites,
+		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,
+		ReserveBytes: stats.ReserveBytes, ReserveMissingBytes: stats.ReserveMissingBytes,
+		StandbyBytes: stats.StandbyBytes, StandbyLimitBytes: state.StandbyLimit,
+		Draining:    state.Draining,
+		Unconfirmed: !s.config.Catalog.Registered(),
+		WithoutEtcd: s.config.Catalog.CutOff(),
+		Now:         timestamppb.Now(),
+		Functions:   map[string]*apiv1.FunctionState{},
+		Depot:       describeDepot(stats),
+
+		RepublishFailures: s.config.Publisher.RepublishFailures(),
+	}
+	for _, i := range state.Instances {
+		status.Instances = append(status.Instances, &apiv1.Instance{
+			Id: i.ID, Function: i.Function, Node: s.config.Name, Site: s.config.Site, Snapshot: i.Snapshot,
+			Mode: i.Mode, ParentNode: i.Parent, Pid: int32(i.PID), Ready: i.Ready, Started: timestamppb.New(i.Started),
+		})
+	}
+	slices.SortFunc(status.Instances, func(a, b *apiv1.Instance) int {
+		return cmp.Or(a.Started.AsTime().Compare(b.Started.AsTime()), cmp.Compare(a.Id, b.Id))
+	})
+	for name, f := range state.Functions {
+		status.Functions[name] = &apiv1.FunctionState{
+			Rights: int32(f.Rights), RightsLeaving: int32(f.RightsLeaving), Queued: int32(f.Queued),
+			Offered: f.Offered, Answered: f.Answered, Refused: f.Refused, Failed: f.Failed,
+			Spilled: f.Spilled, Executed: f.Executed, RequestSeconds: f.RequestSeconds,
+			LastFailure: f.LastFailure, Held: int32(f.Held), HoldOrder: f.HoldOrder, Readiness: describeReadiness(f.Readiness),
+			Heard: f.Heard,
+		}
+		for _, id := range f.Serves {
+			status.Functions[name].Serves = append(status.Functions[name].Serves, id.String())
+		}
+		if f.Ceiling != nil {
+			status.Functions[name].Ceiling = new(int32(*f.Ceiling))
+		}
+	}
+	for _, i := range s.config.Depot.Images() {
+		image := &apiv1.Image{
+			Snapshot: i.ID.String(), Function: functionOf(view, i.ID), Node: s.config.Name, Site: s.config.Site,
+			ChunksHere: int32(i.Have), Chunks: int32(i.Total), Faults: int32(i.Faults),
+			Startable: i.Startable, Whole: i.Whole, Lazy: i.Lazy, Standby: i.Standby || i.Ahead,
+			Parents: i.Parents, LazyParent: i.LazyParent, Source: mainSource(i, stats.BytesReceived[i.ID]),
+		}
+		if request.ChunkBitmaps {
+			image.ChunkBitmap = i.Held
+		}
+		status.Images = append(status.Images, image)
+	}
+	for _, id := range s.config.Depot.Verifying() { // first, so that one that is verified meanwhile is not missed
+		status.Unverified = append(status.Unverified, id.String())
+	}
+	for _, id := range s.config.Publisher.Copies() {
+		status.Stored = append(status.Stored, id.String())
+	}
+	return status, nil
+}
+
+func functionOf(view *catalog.View, id snapshot.ID) string {
+	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
+		if slices.ContainsFunc(view.Functions[name].History(), func(p catalog.Publication) bool { return p.Snapshot == id }) {
+			return name
+		}
+	}
+	return ""
+}
+
+// mainSource picks among the image's own parents, because the counts also
+// cover earlier images of the same snapshot.
+func mainSource(image depot.ImageStatus, received map[string]int64) (source string) {
+	if image.FromDisk {
+		return ""
+	}
+	for _, parent := range slices.Concat(image.Parents, []string{image.LazyParent}) {
+		if source == "" || received[parent] > received[source] {
+			source = parent
+		}
+	}
+	return source
+}
+
+func describeDepot(stats depot.Stats) *apiv1.DepotStats {
+	out := &apiv1.DepotStats{
+		SlotsUsed: int32(stats.SlotsUsed), SlotsFree: int32(stats.SlotsFree), PeakSlots: int32(stats.PeakSlots),
+		Children: int32(stats.Children), Streams: int32(stats.Streams),
+		MemoryFreeBytes: stats.MemoryFree, ImageBytes: stats.ImageBytes,
+		OrphansSeen: int64(stats.Orphans.Seen), OrphansRescued: int64(stats.Orphans.Rescued), OrphansKilled: int64(stats.Orphans.Killed),
+	}
+	if stats.LazyUnsupported != nil {
+		out.LazyUnsupported = stats.LazyUnsupported.Error()
+	}
+	for id, peers := range stats.BytesSent {
+		for peer, sent := range peers {
+			out.Traffic = append(out.Traffic, &apiv1.Traffic{Snapshot: id.String(), Peer: peer, SentBytes: sent, ReceivedBytes: stats.BytesReceived[id][peer]})
+		}
+	}
+	for id, peers := range stats.BytesReceived {
+		for peer, received := range peers {
+			if _, listed := stats.BytesSent[id][peer]; !listed {
+				out.Traffic = append(out.Traffic, &apiv1.Traffic{Snapshot: id.String(), Peer: peer, ReceivedBytes: received})
+			}
+		}
+	}
+	return out
+}
+
+// Events implements NodeService.
+func (s *Server) Events(_ context.Context, request *apiv1.EventsRequest) (*apiv1.EventsResponse, error) {
+	response := &apiv1.EventsResponse{Started: timestamppb.New(s.started)}
+	for _, e := range s.config.Events.After(request.After) {
+		if (len(request.Kinds) == 0 || slices.Contains(request.Kinds, string(e.Kind))) &&
+			(request.Function == "" || e.Function == request.Function) {
+			response.Events = append(response.Events, apiv1.NewEvent(s.config.Name, e))
+		}
+	}
+	return response, nil
+}

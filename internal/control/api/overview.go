@@ -1,0 +1,128 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/plan/readiness"
+	"github.com/forktree/forktree/internal/telemetry/event"
+)
+
+// An Overview is one function in the whole fleet, for the dashboard. A viewer
+// may only look, so it has nothing of the manifest, which may hold secrets.
+type Overview struct {
+	PeriodMillis int64            `json:"period_ms"` // asking more often gives the same again
+	CatalogDown  bool             `json:"catalog_down,omitempty"`
+	Functions    []string         `json:"functions"`
+	Function     OverviewFunction `json:"function"`
+	Readiness    *apiv1.Readiness `json:"readiness,omitempty"`
+	Nodes        []OverviewNode   `json:"nodes"`
+	ScaleOuts    []ScaleOutGlance `json:"scale_outs"` // newest first
+}
+
+// An OverviewFunction is zero if nothing is deployed.
+type OverviewFunction struct {
+	Name        string `json:"name"`
+	Revision    int64  `json:"revision"`
+	Snapshot    string `json:"snapshot"`
+	MemoryBytes int64  `json:"memory_bytes"`
+	Quota       int    `json:"quota"`
+}
+
+// An OverviewNode is a member, with what it said if it answered.
+type OverviewNode struct {
+	Site string `json:"site"`
+	Room int    `json:"room"`
+	Down bool   `json:"down,omitempty"`
+	Glance
+	FunctionGlance
+}
+
+const scaleOutsShown = 6
+
+func (s *Server) overview(r *http.Request) Overview {
+	swept, view := s.fleetSweep(), s.config.Catalog.View()
+	o := Overview{PeriodMillis: sweepPeriod(len(view.Members)).Milliseconds(), CatalogDown: swept.catalogDown}
+	o.Functions = slices.Sorted(maps.Keys(view.Functions))
+	name := r.FormValue("function")
+	if !slices.Contains(o.Functions, name) {
+		name = cmp.Or(o.Functions...)
+	}
+	answers := map[string]readiness.Node{}
+	o.ScaleOuts = requestedScaleOuts(view, name)
+	for _, m := range view.Members {
+		node := OverviewNode{Site: m.Site, Room: m.Room, Down: true, Glance: Glance{Name: m.Name}}
+		if g := swept.glances[m.Name]; g != nil {
+			node.Down, node.Glance = false, *g
+			if f := g.Functions[name]; f != nil {
+				node.FunctionGlance = *f
+			}
+			o.ScaleOuts = append(o.ScaleOuts, node.ScaleOuts...)
+			answers[m.Name] = node.Readiness
+			node.Functions, node.ScaleOuts, node.Readiness = nil, nil, readiness.Node{}
+		}
+		o.Nodes = append(o.Nodes, node)
+	}
+	if fn, ok := view.Functions[name]; ok {
+		o.Function = OverviewFunction{name, fn.Main, fn.Snapshot.ID().String(), fn.Snapshot.MemoryBytes, fn.Spec.Quota}
+		o.Readiness = estimateReadiness(view, fn, answers, swept.catalogDown)
+	}
+	// A planner that took a scale-out over knows its end; the one before does not.
+	ended := map[string]bool{}
+	for _, s := range o.ScaleOuts {
+		ended[s.ID] = ended[s.ID] || s.Outcome != ""
+	}
+	o.ScaleOuts = slices.DeleteFunc(o.ScaleOuts, func(s ScaleOutGlance) bool { return s.Outcome == "" && ended[s.ID] })
+	slices.SortFunc(o.ScaleOuts, func(a, b ScaleOutGlance) int { return b.Began.Compare(a.Began) })
+	o.ScaleOuts = o.ScaleOuts[:min(len(o.ScaleOuts), scaleOutsShown)]
+	return o
+}
+
+func requestedScaleOuts(view *catalog.View, function string) (list []ScaleOutGlance) {
+	for _, request := range view.ScaleOuts {
+		if request.Function != function {
+			continue
+		}
+		s := ScaleOutGlance{ID: request.ID, Began: request.Created, Wanted: request.Instances}
+		if result := request.Result; result != nil {
+			s.Outcome, s.Ready, s.Seconds, s.Reason = result.Outcome, result.Ready, result.Took.Seconds(), result.Reason
+		}
+		list = append(list, s)
+	}
+	return list
+}
+
+// storyLength is how many events the dashboard shows of one fork.
+const storyLength = 40
+
+// story returns what has happened to a function on one node, oldest first. Only
+// the node's own site is asked, since the planners that chose it are there.
+func (s *Server) story(r *http.Request) []event.Event {
+	view := s.config.Catalog.View()
+	subject, _ := view.Member(r.FormValue("node"))
+	function := r.FormValue("function")
+	snapshot := view.Functions[function].Snapshot.ID().String()
+	placements := &apiv1.EventsRequest{Function: function, Kinds: []string{string(event.Placed)}}
+	logs, _ := askEach(r.Context(), membersBySite(view)[subject.Site], func(ctx context.Context, node string) (*apiv1.EventsResponse, error) {
+		request := placements
+		if node == subject.Name {
+			request = &apiv1.EventsRequest{}
+		}
+		return s.node(node).Events(ctx, request)
+	})
+	story := []event.Event{}
+	for _, log := range logs {
+		for _, e := range log.Events {
+			if e.Subject() == subject.Name && e.Snapshot == snapshot && e.Instance == "" {
+				story = append(story, e.Native())
+			}
+		}
+	}
+	slices.SortStableFunc(story, func(a, b event.Event) int { return a.Time.Compare(b.Time) })
+	return story[max(0, len(story)-storyLength):]
+}

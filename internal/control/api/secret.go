@@ -1,0 +1,82 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// SetSecret implements AuthorService.
+func (s *Server) SetSecret(ctx context.Context, request *apiv1.SetSecretRequest) (*apiv1.SetSecretResponse, error) {
+	if err := manifest.CheckSecret(request.Name, request.Value); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
+		return s.config.Catalog.PutSecret(ctx, cmd, request.Name, s.config.Sealer.Seal(request.Name, request.Value))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.SetSecretResponse{Secret: describeSecret(s.config.Catalog.View(), request.Name, s.nodesOnDemand(ctx)), Unreachable: s.spread(ctx)}, nil
+}
+
+// DeleteSecret implements AuthorService.
+func (s *Server) DeleteSecret(ctx context.Context, request *apiv1.DeleteSecretRequest) (*apiv1.DeleteSecretResponse, error) {
+	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
+		return s.config.Catalog.DeleteSecret(ctx, cmd, request.Name, request.Force)
+	})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, errorf(connect.CodeNotFound, "no secret is named %q; `forktree secret list` shows those that are", request.Name)
+	} else if err != nil {
+		return nil, err
+	}
+	return &apiv1.DeleteSecretResponse{Name: request.Name, Unreachable: s.spread(ctx)}, nil
+}
+
+// Secrets implements AuthorService.
+func (s *Server) Secrets(ctx context.Context, _ *apiv1.SecretsRequest) (*apiv1.SecretsResponse, error) {
+	response := &apiv1.SecretsResponse{CatalogError: s.catchUp(ctx)}
+	view, nodes := s.config.Catalog.View(), s.nodesOnDemand(ctx)
+	for _, name := range slices.Sorted(maps.Keys(view.Secrets)) {
+		response.Secrets = append(response.Secrets, describeSecret(view, name, nodes))
+	}
+	return response, nil
+}
+
+// nodesOnDemand returns a function that asks the nodes for their status, the first time that it is called.
+func (s *Server) nodesOnDemand(ctx context.Context) func() []*apiv1.NodeStatusResponse {
+	return sync.OnceValue(func() []*apiv1.NodeStatusResponse {
+		nodes, _ := s.statuses(ctx, s.config.Catalog.View().Members) // status names the silent ones
+		return nodes
+	})
+}
+
+func describeSecret(view *catalog.View, name string, nodes func() []*apiv1.NodeStatusResponse) *apiv1.Secret {
+	secret := view.Secrets[name]
+	described := &apiv1.Secret{Name: name, Version: secret.Version, Updated: timestamppb.New(secret.Updated), UsedBy: view.UsersOf(name)}
+	sellsWithFormer := func(r catalog.Revision) bool {
+		return slices.Contains(view.RotatedSince(r.Spec), name) && (r.Percent > 0 || hasInstance(nodes(), r))
+	}
+	for _, function := range described.UsedBy {
+		if slices.ContainsFunc(view.Functions[function].Revisions(), sellsWithFormer) {
+			described.FormerValueIn = append(described.FormerValueIn, function)
+		}
+	}
+	return described
+}
+
+// hasInstance reports whether a revision still runs, as a replaced one does until its successor has taken over.
+func hasInstance(nodes []*apiv1.NodeStatusResponse, r catalog.Revision) bool {
+	id := r.Snapshot.ID().String()
+	return slices.ContainsFunc(nodes, func(node *apiv1.NodeStatusResponse) bool {
+		return slices.ContainsFunc(node.Instances, func(i *apiv1.Instance) bool { return i.Snapshot == id })
+	})
+}

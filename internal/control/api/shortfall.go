@@ -1,0 +1,187 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/calendar"
+)
+
+// shortfallsOf words what the fleet cannot do for a function that asks for instances in advance.
+func (s *Server) shortfallsOf(ctx context.Context, function string) (warnings []string) {
+	if fn := s.config.Catalog.View().Functions[function]; fn.Spec.Min == 0 && len(fn.Windows) == 0 {
+		return nil
+	}
+	for _, shortfall := range s.takeCensus(ctx).Shortfalls {
+		if shortfall.Function == function {
+			warnings = append(warnings, shortfall.Text)
+		}
+	}
+	return warnings
+}
+
+// A census is the fleet at one moment, as far as it answered.
+type census struct {
+	view   *catalog.View
+	status *apiv1.StatusResponse
+	now    time.Time
+}
+
+// shortfalls lists what the catalog asks for and the fleet cannot give.
+func (c census) shortfalls() (list []*apiv1.Shortfall) {
+	for _, name := range slices.Sorted(maps.Keys(c.view.Functions)) {
+		fn := c.view.Functions[name]
+		add := func(future bool, format string, args ...any) {
+			list = append(list, &apiv1.Shortfall{Function: name, Future: future, Text: fmt.Sprintf(format, args...)})
+		}
+		for _, r := range fn.Revisions() {
+			if fn.InUse(r.Number) && !c.hasCopy(r.Snapshot.ID().String()) {
+				add(false, "%s cannot start instances: %s", name, r.Unreachable())
+			} else if text, lost := c.shortOfCopies(r); text != "" {
+				add(!lost, "revision %d of %s %s", r.Number, name, text)
+			}
+			if trouble := c.renewalTrouble(r); trouble != "" && fn.InUse(r.Number) {
+				add(false, "revision %d of %s %s", r.Number, name, trouble)
+			}
+			if r.Spec.Clone.Mode == manifest.CloneRefused && fn.InUse(r.Number) {
+				add(true, "revision %d of %s runs as replicas, since it does not meet the rules of `clone:`; deploy it again", r.Number, name)
+			}
+			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
+				cure := "a new snapshot is on its way"
+				if fn.Canary.Revision != 0 {
+					cure = "it gets a new snapshot once the traffic is no longer split"
+				}
+				if failure := c.republishFailure(r); failure != "" {
+					cure = "it got no new snapshot on " + failure
+				}
+				add(true, "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
+			}
+		}
+		ready, wanted := c.count(name, func(i *apiv1.Instance) bool { return i.Ready }), minimum(fn, c.now)
+		if most, why := c.capacity(fn, c.now); ready < wanted && most < wanted {
+			add(false, "%s's %s cannot be met: it asks for %d instances, and %s", name, describeMinimum(fn, c.now), wanted, why)
+		} else if failure := c.failure(name); ready < max(wanted, min(most, c.awaited(name))) && failure != "" {
+			add(false, "%s has %d instances ready, and fails to start more on %s", name, ready, failure)
+		}
+		for _, w := range fn.Windows {
+			if phase := w.Phase(c.now); phase == calendar.Open || phase == calendar.Over {
+				continue
+			}
+			if most, why := c.capacity(fn, w.Start); most < minimum(fn, w.Start) {
+				add(true, "%s's window %s cannot be met as things stand: %d instances are asked for then, and %s", name, w.ID, minimum(fn, w.Start), why)
+			}
+		}
+	}
+	return list
+}
+
+func minimum(fn catalog.Function, at time.Time) int {
+	return max(fn.Spec.Min, calendar.At(at, fn.Windows, 0).Min)
+}
+
+func describeMinimum(fn catalog.Function, at time.Time) string {
+	if minimum(fn, at) == fn.Spec.Min {
+		return "min"
+	}
+	return "schedule"
+}
+
+// capacity returns the most instances that a function can have at a time, and
+// words the tightest limit. No function gives up room for another, so the others
+// are taken to keep what they have, and to get their own minimums.
+func (c census) capacity(fn catalog.Function, at time.Time) (most int, why string) {
+	name := fn.Spec.Name
+	most, why = fn.Spec.Quota, fmt.Sprintf("its quota is %d", fn.Spec.Quota)
+	limit := func(to int, format string, args ...any) {
+		if to = max(to, 0); to < most {
+			most, why = to, fmt.Sprintf(format, args...)
+		}
+	}
+	stranded := 0
+	for _, rights := range c.status.Stranded {
+		if rights.Function == name {
+			stranded += int(rights.Count)
+		}
+	}
+	limit(fn.Spec.Quota-stranded, "nodes that do not answer hold %d of its quota of %d", stranded, fn.Spec.Quota)
+
+	room, fitting, free := 0, 0, 0
+	for _, node := range c.status.Nodes {
+		member, _ := c.view.Member(node.Name)
+		if node.Draining {
+			continue
+		}
+		fits, left := member.Room, member.Room
+		if state := node.Functions[name]; state != nil && state.Ceiling != nil {
+			fits = min(fits, int(*state.Ceiling))
+		}
+		for _, instance := range node.Instances {
+			if instance.Function != name {
+				left--
+			}
+		}
+		room, fitting, free = room+member.Room, fitting+fits, free+min(fits, left)
+	}
+	limit(room, "the nodes in service have room for %d; add nodes, or raise their --room", room)
+	limit(fitting, "the nodes in service have the memory and the software for %d; `forktree events` shows any that is unfit", fitting)
+
+	var others []string
+	taken := 0
+	for _, other := range slices.Sorted(maps.Keys(c.view.Functions)) {
+		g := c.view.Functions[other]
+		if n := max(c.count(other, func(*apiv1.Instance) bool { return true }), min(minimum(g, at), g.Spec.Quota)); other != name && n > 0 {
+			others, taken = append(others, other), taken+n
+		}
+	}
+	left := max(min(free, room-taken), 0)
+	limit(left, "other functions (%s) leave it room for %d of the fleet's %d; lower their quotas, or add nodes",
+		strings.Join(others[:min(len(others), 8)], ", "), left, room)
+	return most, why
+}
+
+func (c census) count(function string, counts func(*apiv1.Instance) bool) (n int) {
+	for _, node := range c.status.Nodes {
+		for _, instance := range node.Instances {
+			if instance.Function == function && counts(instance) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// awaited returns how many instances a scale request holds, or one if only requests wait.
+func (c census) awaited(function string) (n int) {
+	var newest *apiv1.FunctionState
+	for _, node := range c.status.Nodes {
+		state := node.Functions[function]
+		if state.GetQueued() > 0 {
+			n = 1
+		}
+		if state.GetHoldOrder() > newest.GetHoldOrder() {
+			newest = state
+		}
+	}
+	return max(n, int(newest.GetHeld()))
+}
+
+func (c census) hasCopy(snapshot string) bool {
+	return slices.ContainsFunc(c.status.Nodes, func(node *apiv1.NodeStatusResponse) bool { return canSupply(node, snapshot) })
+}
+
+// failure names a node whose last fork of the function failed, and says why.
+func (c census) failure(function string) string {
+	for _, node := range c.status.Nodes {
+		if why := node.Functions[function].GetLastFailure(); why != "" {
+			return node.Name + ": " + why
+		}
+	}
+	return ""
+}

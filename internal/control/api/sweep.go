@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+)
+
+// Glances are gathered only while somebody looks, and in two steps: the node
+// that serves the dashboard asks one relay in each site, which asks the rest.
+// Both steps are cached, so however many people watch, a node answers about one
+// small request a period, and no node has a connection to every other.
+
+const (
+	glancePath, siteGlancesPath = "/glance", "/glances"
+
+	// Short, so that a frozen node does not freeze the picture.
+	glancePatience = 500 * time.Millisecond
+	relayPatience  = glancePatience + time.Second
+	relayTries     = 3
+)
+
+// sweepPeriod is a quarter of a second for a small fleet, and a second for 800 nodes.
+func sweepPeriod(members int) time.Duration {
+	return max(250*time.Millisecond, time.Duration(members)*time.Second/800)
+}
+
+// A cached value is made by one caller at a time, and shared while it is fresh.
+type cached[T any] struct {
+	mu    sync.Mutex
+	value T
+	at    time.Time
+}
+
+func (c *cached[T]) get(maxAge time.Duration, make func() T) T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.at) >= maxAge {
+		c.value = make()
+		c.at = time.Now()
+	}
+	return c.value
+}
+
+// A sweep is the glances of all the nodes that answered. Nobody changes it.
+type sweep struct {
+	glances     map[string]*Glance
+	catalogDown bool
+}
+
+type sweeper struct {
+	site   cached[[]*Glance]
+	fleet  cached[sweep]
+	relays sync.Map // for each site, the index of the member to ask first
+}
+
+func membersBySite(view *catalog.View) map[string][]catalog.Member {
+	sites := map[string][]catalog.Member{}
+	for _, m := range view.Members {
+		sites[m.Site] = append(sites[m.Site], m)
+	}
+	return sites
+}
+
+func (s *Server) siteGlances() []*Glance {
+	view := s.config.Catalog.View()
+	// A little under the period, or a caller on that period would miss every other one.
+	return s.sweeper.site.get(sweepPeriod(len(view.Members))*3/4, func() []*Glance {
+		glances, _ := askEach(context.Background(), membersBySite(view)[s.config.Site], func(_ context.Context, node string) (g *Glance, err error) {
+			if node == s.config.Name {
+				return s.glance(), nil
+			}
+			g = new(Glance)
+			return g, s.config.Peers.getJSON(node, glancePath, glancePatience, g)
+		})
+		return glances
+	})
+}
+
+func (s *Server) fleetSweep() sweep {
+	view := s.config.Catalog.View()
+	return s.sweeper.fleet.get(sweepPeriod(len(view.Members))*9/10, func() sweep {
+		result := sweep{glances: map[string]*Glance{}}
+		var mu sync.Mutex
+		group := newGroup()
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			result.catalogDown = s.config.Catalog.Ping(ctx) != nil
+		})
+		for site, members := range membersBySite(view) {
+			group.Go(func() {
+				glances := s.askRelay(site, members)
+				mu.Lock()
+				defer mu.Unlock()
+				for _, g := range glances {
+					result.glances[g.Name] = g
+				}
+			})
+		}
+		group.Wait()
+		return result
+	})
+}
+
+// askRelay gives up within about relayPatience. The next sweep carries on down the list.
+func (s *Server) askRelay(site string, members []catalog.Member) (glances []*Glance) {
+	if site == s.config.Site {
+		return s.siteGlances()
+	}
+	first, _ := s.sweeper.relays.LoadOrStore(site, len(members)/2) // neither the planner nor a lead
+	began := time.Now()
+	for at := first.(int); at < first.(int)+relayTries && time.Since(began) < glancePatience; at++ {
+		if s.config.Peers.getJSON(members[at%len(members)].Name, siteGlancesPath, relayPatience, &glances) == nil {
+			return slices.DeleteFunc(glances, func(g *Glance) bool { return g == nil })
+		}
+		s.sweeper.relays.Store(site, (at+1)%len(members))
+	}
+	return nil
+}
+
+// answerJSON serves whatever a function makes of the request.
+func answerJSON[T any](answer func(*http.Request) T) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Cache-Control", "no-store")
+		json.NewEncoder(w).Encode(answer(r)) // fails only if the caller has gone
+	})
+}

@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"errors"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/sys/poll"
+)
+
+const (
+	// auditInterval keeps 800 nodes to 400 reads a second, which etcd answers in batches.
+	auditInterval = 2 * time.Second
+	// stallTime is how long a watch may take to deliver a command that its server has.
+	stallTime = 2 * maxPatience
+)
+
+// audit returns when the session no longer keeps the cache current. A server whose disk
+// hangs still answers probes, from its past, and its watches merely fall silent. It cannot
+// answer a linearizable read, which then ends the session.
+func (c *Catalog) audit(s *session) error {
+	var due int64 // a revision that the watch has yet to deliver
+	var since time.Time
+	for poll.Sleep(s.lifetime, auditInterval) {
+		response, err := s.measure([]clientv3.Op{clientv3.OpGet(lastCommandKey)})
+		if err != nil { // a new term, or the session's end
+			continue
+		}
+		if reached, _ := c.cache.revision(&c.cache.fleet); reached >= due || !c.following.Load() {
+			due, since = readingOf(response, lastCommandKey).get(lastCommandKey).GetModRevision(), time.Now()
+		} else if time.Since(since) > stallTime {
+			return errors.New("its watch has stalled")
+		}
+	}
+	return nil
+}
+
+// measure makes a linearizable read, and notes how long it took.
+func (s *session) measure(reads []clientv3.Op) (*clientv3.TxnResponse, error) {
+	began := time.Now()
+	response, err := s.commit(s.lifetime, nil, reads, nil)
+	if err == nil {
+		s.readTime.Store(int64(time.Since(began)))
+	}
+	return response, err
+}
+
+// ReadTime is how long etcd last took to answer a read, or zero while it is away.
+// Through a follower that is three round trips, which may be between continents.
+func (c *Catalog) ReadTime() time.Duration {
+	if s, _ := c.current.get(); s != nil {
+		return time.Duration(s.readTime.Load())
+	}
+	return 0
+}

@@ -1,0 +1,141 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
+)
+
+// ErrOneNode is why a cluster of one node cannot deploy.
+var ErrOneNode = errors.New("a snapshot is published only once it is stored on two nodes, and this cluster has one; " +
+	"add a node, or start a larger cluster with `forktree up --nodes-per-site 2`")
+
+// Progress hears what a deploy is doing. total is zero when it is unknown. It
+// may be called from several goroutines, but not after Deploy has returned.
+type Progress func(step string, done, total int64)
+
+// Deploy starts a function here, stores its snapshot here and on a second node,
+// and then publishes it in one transaction. After an error the function is as
+// it was, unless the error says otherwise.
+func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+	if err := cmp.Or(fn.Validate(), catalog.CheckSize(fn)); err != nil {
+		return catalog.Function{}, err
+	}
+	if _, err := p.now(ctx); err != nil {
+		return catalog.Function{}, err
+	}
+	view := p.config.Catalog.View()
+	if err := errors.Join(view.CheckFormats(), view.CheckSecrets(fn), view.CheckHosts(fn), view.CheckDomain(fn, p.config.Domain)); err != nil {
+		return catalog.Function{}, err
+	}
+	if err := view.Functions[fn.Name].CheckCloning(fn); err != nil {
+		return catalog.Function{}, err
+	}
+	if len(view.Members) < 2 {
+		return catalog.Function{}, ErrOneNode
+	}
+	if err := p.checkQuota(ctx, fn, progress); err != nil {
+		return catalog.Function{}, err
+	}
+	if fn.Image != "" {
+		bundle, release, err := oci.Fetch(ctx, &fn, artifact, progress)
+		if err != nil {
+			return catalog.Function{}, err
+		}
+		defer release()
+		artifact = bundle
+	}
+	if preparer, able := p.config.Runtime.(runtime.Preparer); able {
+		if err := preparer.Prepare(ctx, fn, artifact, func(step string) { progress(step, 0, 0) }); err != nil {
+			return catalog.Function{}, err
+		}
+	}
+	m, err := p.start(ctx, &fn, artifact, false, progress)
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	if rollout.Patch, err = p.shareFiles(ctx, p.config.Catalog.View().Functions[fn.Name].Revisions()[0], fn, m); err != nil {
+		return catalog.Function{}, err
+	}
+	return p.release(ctx, fn, m, rollout, progress)
+}
+
+// shareFiles returns a patch with which the nodes that hold a former revision keep the
+// files that its container image has in common with the new one. It is nil if either has none.
+func (p *Publisher) shareFiles(ctx context.Context, former catalog.Revision, fn manifest.Function, m snapshot.Manifest) (*catalog.Patch, error) {
+	if fn.Image == "" || former.Spec.Image == "" {
+		return nil, nil
+	}
+	patch, err := p.config.Depot.SaveList(ctx, former.Snapshot.ID(), m.ID())
+	if err != nil {
+		return nil, fmt.Errorf("storing the list of the snapshot's chunks: %w", err)
+	}
+	p.shelf.adopt(patch.ID())
+	return &catalog.Patch{Base: former.Snapshot.ID(), Manifest: patch.Marshal()}, nil
+}
+
+// release publishes a snapshot that has its first stored copy.
+func (p *Publisher) release(ctx context.Context, fn manifest.Function, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+	p.config.Step(StepSaved)
+
+	// A fence means that one of the two nodes has collected something
+	// meanwhile. It was almost surely something else, so asking again is cheap.
+	published, err := p.publish(ctx, fn, m, rollout, progress)
+	for retries := 3; errors.Is(err, catalog.ErrFenced) && retries > 0; retries-- {
+		published, err = p.publish(ctx, fn, m, rollout, progress)
+	}
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	p.config.Step(StepCommitted)
+	revision, _ := published.RevisionOf(m.ID())
+	p.config.Log.Info("published", "function", fn.Name, "revision", revision.Number, "snapshot", m.ID().Short())
+	if rollout.Renews != (snapshot.ID{}) { // which leaves the quota alone
+		return published, nil
+	}
+	return p.awaitOwnQuota(ctx, published, m.ID(), progress)
+}
+
+// publish gets both copies promised, and commits unless either node has raised
+// a fence since just before.
+func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+	rollout.Domain = p.config.Domain
+	since, err := p.now(ctx)
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	if _, err := p.shelf.ensure(ctx, m, nil); err != nil {
+		return catalog.Function{}, fmt.Errorf("the new copy on %s is gone: %w", p.config.Name, err)
+	}
+	stored, err := p.storeSecond(ctx, fn.Name, m, rollout, progress)
+	if err != nil {
+		return catalog.Function{}, fmt.Errorf("nothing was published, because %w", err)
+	}
+	p.config.Step(StepReplicated)
+
+	progress("publishing", 0, 0)
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
+	defer cancel()
+	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, stored, rollout)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("etcd did not confirm snapshot %s, which may yet be published; see `forktree status`, and deploy again: %w", m.ID().Short(), err)
+	}
+	return published, err
+}
+
+// now also brings the view up to date.
+func (p *Publisher) now(ctx context.Context) (revision int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
+	defer cancel()
+	if revision, err = p.config.Catalog.Begin(ctx); err != nil {
+		err = fmt.Errorf("nothing was published, because %w: %w", catalog.ErrNoQuorum, err)
+	}
+	return revision, err
+}

@@ -1,0 +1,167 @@
+// Package publish keeps the promise that a published snapshot is stored on two
+// nodes. It deploys functions, rebuilds stored copies that are lost or corrupt,
+// and collects those that nothing can need again.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/reserve"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/telemetry/event"
+)
+
+// Peers calls other nodes' publishers.
+type Peers interface {
+	// Store calls the node's Publisher.Store.
+	Store(ctx context.Context, node string, m snapshot.Manifest, sources []string) error
+	// HasCopy calls the node's Publisher.HasCopy.
+	HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, error)
+}
+
+// Config connects a publisher to its node.
+type Config struct {
+	Name    string
+	Domain  string // under which the gateways give each function a name, if any
+	Catalog *catalog.Catalog
+	Depot   *depot.Depot
+	Runtime runtime.Runtime
+	Peers   Peers
+	Events  *event.Log
+	Log     *slog.Logger     // default slog.Default
+	Now     func() time.Time // the agreed time of day; default time.Now
+
+	// Step, if set, is called after each of Steps. It lets the lab crash a
+	// node between any two.
+	Step func(label string)
+}
+
+// The steps of publishing. Package snapshot labels those of writing a copy.
+const (
+	StepWarmed     = "publish-warmed"
+	StepSaved      = "publish-saved"      // the first copy is synced
+	StepAsked      = "replica-asked"      // on the second node
+	StepStored     = "replica-stored"     // on the second node, before it answers
+	StepReplicated = "publish-replicated" // the second node has answered
+	StepCommitted  = "publish-committed"  // before the client hears of it
+)
+
+// StepMoving comes before StepAsked if the snapshot is published already, as in a repair or a drain.
+const StepMoving = "replica-moving"
+
+// Steps lists the labels in the order in which a deploy passes them.
+var Steps = []string{StepWarmed, StepSaved, StepAsked, StepStored, StepReplicated, StepCommitted}
+
+// timing holds every period and patience. Safety depends on none of them.
+type timing struct {
+	tick        time.Duration // between cheap checks of this node's copies, and probes of the others'
+	probe       time.Duration // a probe's timeout
+	unreachable time.Duration // before a silent node's copy is made elsewhere
+	lacking     time.Duration // the same for a node that answers, but has not rebuilt its copy
+	idle        time.Duration // before a node that takes no more of a copy has the next one asked beside it
+	verify      time.Duration // between readings of a whole copy, on average
+	grace       time.Duration // before a copy that nothing refers to is collected
+	catalog     time.Duration // the wait for a quorum
+}
+
+var defaultTiming = timing{
+	tick:        time.Second,
+	probe:       3 * time.Second,
+	unreachable: 10 * time.Second,
+	lacking:     30 * time.Second,
+	idle:        15 * time.Second,
+	verify:      6 * time.Hour,
+	grace:       10 * time.Minute,
+	catalog:     15 * time.Second,
+}
+
+// A Publisher is one node's part in publishing.
+type Publisher struct {
+	config  Config
+	timing  timing
+	shelf   *shelf
+	warmUps admission
+	// republishing admits the warm-ups that no operator has asked for.
+	republishing chan struct{}
+	failures     failures
+	// moving admits one hand-over at a time in each lane, so that no copy goes to two successors.
+	moving [handOverLanes]chan struct{}
+	// owners is purge's own; see noteOwners.
+	owners map[snapshot.ID]snapshot.ID
+}
+
+// New returns a publisher. Stored copies are looked after only while Run runs.
+func New(config Config) *Publisher {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.Step == nil {
+		config.Step = func(string) {}
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), republishing: make(chan struct{}, republishesAtOnce)}
+	p.warmUps.available, p.failures.last = reserve.Available, map[string]string{}
+	for lane := range p.moving {
+		p.moving[lane] = make(chan struct{}, 1)
+	}
+	return p
+}
+
+// Run repairs and collects stored copies, and replaces snapshots that are out of date, until ctx ends.
+func (p *Publisher) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { p.repair(ctx) })
+	loops.Go(func() { p.republish(ctx) })
+	loops.Go(func() {
+		for poll.Sleep(ctx, p.timing.grace/10) {
+			if err := p.collect(ctx); err != nil {
+				p.config.Log.Debug("unused stored copies stay for now", "err", err)
+			}
+		}
+	})
+	loops.Go(func() {
+		for poll.Sleep(ctx, p.timing.tick) {
+			if err := p.purge(ctx); err != nil {
+				p.config.Log.Debug("a deleted function's stored copies stay for now", "err", err)
+			}
+		}
+	})
+	loops.Wait()
+}
+
+// Store returns once this node has a verified copy synced to disk, fetched
+// from sources if need be. The copy is safe from collection for a good while.
+func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []string) error {
+	if referred(maps.Values(p.config.Catalog.View().Functions))[m.ID()] {
+		p.config.Step(StepMoving)
+	}
+	p.config.Step(StepAsked)
+	_ = p.shelf.verify(m.ID()) // a copy that was not listed has not been read for any length of time
+	if _, err := p.shelf.ensure(ctx, m, sources); err != nil {
+		return err
+	}
+	p.config.Step(StepStored)
+	return nil
+}
+
+// HasCopy reports whether this node's stored copy has been verified, and looks
+// untouched since. It reads none of it.
+func (p *Publisher) HasCopy(id snapshot.ID) bool { return p.shelf.sound(id) }
+
+// Copies lists this node's stored copies that have been verified, and look untouched since.
+func (p *Publisher) Copies() []snapshot.ID {
+	return slices.DeleteFunc(p.config.Depot.Stored(), p.shelf.touched)
+}
+
+// Fit says whether this node can clone a snapshot.
+func (p *Publisher) Fit(m snapshot.Manifest) <-chan runtime.Fit { return p.config.Runtime.Fit(m) }

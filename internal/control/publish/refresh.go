@@ -1,0 +1,176 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
+)
+
+// Refresh is Deploy for a snapshot that is made from the function's main revision: by its
+// refresh hook, with a patch, or else by a fresh start.
+func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+	if _, err := p.now(ctx); err != nil {
+		return catalog.Function{}, err
+	}
+	view := p.config.Catalog.View()
+	fn, deployed := view.Functions[name]
+	noHook := whyNoHook(fn.Spec)
+	switch {
+	case !deployed:
+		return catalog.Function{}, fmt.Errorf("function %s: %w", name, catalog.ErrNotFound)
+	case rollout.Automatic && len(view.RotatedSince(fn.Spec)) == 0: // another node or a person was quicker
+		return catalog.Function{}, fmt.Errorf("function %s %w", name, catalog.ErrOvertaken)
+	case fn.Canary != catalog.Canary{}:
+		return catalog.Function{}, fmt.Errorf("its traffic is split, and the other revision would keep the old data; first run `forktree traffic %s REVISION=100`", name)
+	case noHook != "" && len(input) > 0:
+		return catalog.Function{}, errors.New(noHook + "; without any input, it is started afresh")
+	}
+	if err := view.CheckFormats(); err != nil {
+		return catalog.Function{}, err
+	}
+	main := fn.Revisions()[0]
+	rollout.Base, rollout.BaseNumber = main.Snapshot.ID(), main.Number
+	if noHook != "" {
+		return p.restart(ctx, main, rollout, progress)
+	}
+	return p.runHook(ctx, main, input, rollout, progress)
+}
+
+// whyNoHook is empty for a function whose refresh hook may run.
+func whyNoHook(fn manifest.Function) string {
+	switch {
+	case fn.Runtime == manifest.RuntimeProcess:
+		return "a server has no refresh hook to take input"
+	case !fn.Cloned():
+		return "replicas start themselves, and would not have the input, so the refresh hook needs `clone:` in " + manifest.FileName
+	case fn.Clone.MaxAge != manifest.Never:
+		return "the next renewal would lose the input, so the refresh hook needs `max_age: never`"
+	}
+	return ""
+}
+
+// renew replaces a revision's snapshot with one from a fresh start.
+func (p *Publisher) renew(ctx context.Context, r catalog.Revision) (snapshot.ID, error) {
+	if _, err := p.now(ctx); err != nil {
+		return snapshot.ID{}, err
+	}
+	view, old := p.config.Catalog.View(), r.Snapshot.ID()
+	if _, kept := view.Functions[r.Spec.Name].RevisionOf(old); !kept {
+		return snapshot.ID{}, fmt.Errorf("snapshot %s %w", old.Short(), catalog.ErrOvertaken)
+	}
+	if err := view.CheckFormats(); err != nil {
+		return snapshot.ID{}, err
+	}
+	published, err := p.restart(ctx, r, catalog.Rollout{Renews: old, Automatic: true}, noProgress)
+	r, _ = published.Numbered(r.Number)
+	return r.Snapshot.ID(), err
+}
+
+// restart publishes a fresh start of what a revision was deployed from.
+func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+	img, unpin, err := p.load(ctx, r, progress)
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	artifact, err := p.config.Runtime.Artifact(ctx, img)
+	unpin()
+	if err != nil {
+		return catalog.Function{}, fmt.Errorf("reading the function's files from its snapshot: %w", err)
+	}
+	m, err := p.start(ctx, &r.Spec, artifact, rollout.Renews != snapshot.ID{}, progress)
+	if _, refused := errors.AsType[preflight.Finding](err); refused && r.Spec.Clone.Mode == manifest.CloneImplied {
+		// Its manifest cannot be amended here, and must not keep it on a former password or on old prices.
+		warning := fmt.Sprintf("revision %d was cloned before `clone:` existed, and does not meet its rules, so it now runs as replicas. "+
+			"To have clones again, deploy it with `clone:`", r.Number)
+		p.config.Log.Warn(warning, "function", r.Spec.Name)
+		runtime.Warner(func(step string) { progress(step, 0, 0) })(warning)
+		r.Spec.Clone = manifest.Cloning{Mode: manifest.CloneRefused}
+		m, err = p.start(ctx, &r.Spec, artifact, false, progress)
+	}
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	if rollout.Patch, err = p.shareFiles(ctx, r, r.Spec, m); err != nil {
+		return catalog.Function{}, err
+	}
+	return p.release(ctx, r.Spec, m, rollout, progress)
+}
+
+// runHook publishes what the refresh hook makes of a revision.
+func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+	refresher, able := p.config.Runtime.(runtime.Refresher)
+	if !able {
+		return catalog.Function{}, errors.New("this node's runtime cannot refresh a snapshot; deploy the function again")
+	}
+	base, unpin, err := p.load(ctx, r, progress)
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	defer unpin()
+	m, err := p.capture(ctx, r.Spec, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+		return refresher.Refresh(ctx, r.Spec, base, input, step)
+	})
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	progress("finding what changed", 0, 0)
+	patch, err := p.config.Depot.SavePatch(ctx, base, m.ID())
+	if err != nil {
+		return catalog.Function{}, fmt.Errorf("storing the patch: %w", err)
+	}
+	p.shelf.adopt(patch.ID())
+	rollout.Patch = &catalog.Patch{Base: base.ID(), Manifest: patch.Marshal()}
+	return p.release(ctx, r.Spec, m, rollout, progress)
+}
+
+// load returns a revision's image, whole and pinned.
+func (p *Publisher) load(ctx context.Context, r catalog.Revision, progress Progress) (img *image.Image, unpin func(), err error) {
+	progress(fmt.Sprintf("loading revision %d on %s", r.Number, p.config.Name), 0, 0)
+	if err := p.config.Depot.Fetch(r.Snapshot, source.Feed{Stripes: [][]string{r.Stored}}); err != nil {
+		return nil, nil, err
+	}
+	img, unpin, ok := p.config.Depot.Acquire(r.Snapshot.ID())
+	if !ok {
+		return nil, nil, errors.New("the image could not be loaded; `forktree status` shows whether its stored copies can be reached")
+	}
+	select {
+	case <-img.Whole():
+		return img, unpin, nil
+	case <-img.Lost():
+		err = fmt.Errorf("the image could not be loaded: %w", img.Err())
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	unpin()
+	return nil, nil, err
+}
+
+// storeSecond has a new snapshot stored on two nodes, and names them. If that has a patch, it prefers a
+// node that stores the base, and sends the patch ahead.
+func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) ([]string, error) {
+	// Nothing refers to them yet, and the transfer may outlast the grace period.
+	defer p.shelf.pin(m.ID())()
+	patch, patched := catalog.Revision{Patch: rollout.Patch}.PatchManifest()
+	if patched {
+		defer p.shelf.pin(patch.ID())()
+	}
+	var base catalog.Revision
+	if rollout.Patch != nil {
+		base, _ = p.config.Catalog.View().Functions[function].RevisionOf(rollout.Patch.Base)
+	}
+	return p.storeTwice(ctx, m, func(ctx context.Context, node string) {
+		progress("storing a second copy on "+node, 0, 0)
+		if patched {
+			_ = p.storeOn(ctx, node, patch) // without it, the whole snapshot travels
+		}
+	}, base.Stored...)
+}

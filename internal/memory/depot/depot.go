@@ -1,0 +1,207 @@
+// Package depot is everything that a node holds of snapshots: images in memory,
+// stored copies on disk, and the links that bring chunks in and pass them on.
+// The node says what to fetch and from whom. The depot sees it through, whatever
+// happens to the parents, or says that the image is lost.
+package depot
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/link"
+	"github.com/forktree/forktree/internal/memory/reserve"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/peer/linkmodel"
+	"github.com/forktree/forktree/internal/telemetry/event"
+)
+
+// DefaultSlots is the number of lazy links that a node has unless told otherwise.
+const DefaultSlots = 16
+
+var (
+	// ErrNoMemory means that an image does not fit under the node's limit.
+	ErrNoMemory = errors.New("not enough memory for the image")
+
+	// ErrStandbyFull means that an image is not wanted enough to be kept on standby.
+	ErrStandbyFull = errors.New("the standby memory has no room for the image")
+
+	// ErrNotStored means that the node has no stored copy of a snapshot.
+	ErrNotStored = errors.New("this node has no stored copy of the snapshot")
+
+	// ErrClosed means that the node is shutting down.
+	ErrClosed = errors.New("the depot is closed")
+)
+
+// Config sets up a depot. Its functions are called from the depot's own
+// goroutines with no lock held, and must not block, except for Dial.
+type Config struct {
+	Node         string
+	Dir          string        // the node's data folder; stored copies go in Dir/snapshots
+	Slots        int           // lazy links, at both ends together; 0 means DefaultSlots
+	MemoryLimit  int64         // bytes of images and reserved memory; 0 means no limit
+	StandbyLimit int64         // bytes of images that are not in use, their payloads and the blank
+	LazyLatency  time.Duration // modelled extra latency of each fetch on a lazy link
+
+	// DiskReserve, if set, returns the bytes that stored copies must leave free on their disk.
+	DiskReserve func() int64
+
+	// Keys open stored copies, and the first encrypts them. None may be kept in Dir.
+	Keys []snapshot.Key
+
+	// Dial connects to a node's ServeConn, and gives up when ctx is cancelled.
+	Dial func(ctx context.Context, node string) (net.Conn, error)
+
+	// Holders lists everyone worth asking when a feed runs out, best first.
+	Holders func(snapshot.ID) []string
+
+	// Patch, if set, returns the manifest of a patch that leads to a snapshot,
+	// and who stores it. The zero manifest means that there is none.
+	Patch func(snapshot.ID) (patch snapshot.Manifest, holders []string)
+
+	// Changed says that an image appeared, became startable or whole, changed
+	// parent or went away, or that Stored changed.
+	Changed func()
+
+	Event func(event.Event)
+	Log   *slog.Logger
+	Hooks Hooks
+}
+
+// Hooks bend the depot for experiments. Only the lab sets them.
+type Hooks struct {
+	SlotsTaken func() bool        // while true, every free slot counts as taken
+	AtStep     func(label string) // after each of snapshot's Step labels
+
+	// HoldStream may delay each bulk stream: see link.Server.Hold. A node that has
+	// it expects the same of its own parents, and is patient with them.
+	HoldStream func(ctx context.Context, child string, whole <-chan struct{}) (release func())
+}
+
+// A Depot is safe for concurrent use.
+type Depot struct {
+	config  Config
+	store   *snapshot.Store
+	slots   *link.Slots
+	server  *link.Server
+	client  *link.Client
+	reserve *reserve.Reserve
+
+	ctx     context.Context // cancelled by Close
+	cancel  context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex // guards the fields below, and those of each entry and storedCopy
+	closed   bool
+	images   map[snapshot.ID]*entry
+	copies   map[snapshot.ID]*storedCopy
+	damaged  map[snapshot.ID]snapshot.Bitmap // the intact chunks of bad copies that wait for the rest
+	stranded map[snapshot.ID]bool            // the last fetch found no holder
+	writing  map[snapshot.ID]chan struct{}   // see lockCopy
+	reserved int64
+	overrun  int64
+	expected image.Size
+	ranked   []Preference
+	ranks    map[snapshot.ID]int // into ranked; nil until Prefer is called
+	uses     uint64              // orders the images' last uses
+	orphans  Orphans
+}
+
+// Open clears away half-written copies, encrypts anew those that need a former key,
+// and starts to verify them all.
+func Open(config Config) (*Depot, error) {
+	if config.Slots == 0 {
+		config.Slots = DefaultSlots
+	}
+	if config.Changed == nil {
+		config.Changed = func() {}
+	}
+	if config.Event == nil {
+		config.Event = func(event.Event) {}
+	}
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	d := &Depot{
+		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
+		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
+		damaged: map[snapshot.ID]snapshot.Bitmap{}, stranded: map[snapshot.ID]bool{},
+	}
+	d.client = &link.Client{
+		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,
+		LazyLatency: config.LazyLatency, Patient: config.Hooks.HoldStream != nil,
+	}
+	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.HoldStream, Client: d.client}
+	d.ctx, d.cancel = context.WithCancelCause(context.Background())
+	d.reserve = reserve.New(d.ctx, config.Log)
+	if err := d.openStore(); err != nil {
+		d.cancel(err)
+		return nil, err
+	}
+	d.running.Go(d.expire)
+	if err := image.LazySupported(); err != nil {
+		config.Log.Warn("this node falls back to full forks", "err", err)
+	}
+	return d, nil
+}
+
+func (d *Depot) dial(ctx context.Context, node string, lazy bool) (net.Conn, error) {
+	if lazy {
+		ctx = linkmodel.MarkLazy(ctx)
+	}
+	return d.config.Dial(ctx, node)
+}
+
+// ServeConn feeds the named peer until either end is done, and closes conn.
+func (d *Depot) ServeConn(conn net.Conn, peer string) { d.server.Serve(conn, peer) }
+
+// find returns the best that the node has of a snapshot, for a child.
+func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
+	d.mu.Lock()
+	e, c := d.images[id], d.copies[id]
+	var img *image.Image
+	if e != nil {
+		img = e.image
+	}
+	// An image that is coming from other nodes may stall; a stored copy cannot.
+	if e != nil && e.image.Err() == nil && (c == nil || e.fetch == nil) {
+		e.feeding++
+		plain, done := e.plain, func(error) { d.unpin(e, &e.feeding) }
+		d.mu.Unlock()
+		if c == nil || !plain || !d.fileSendsBetter(e.image.Manifest()) {
+			return link.FromImage(e.image), done
+		}
+		done(nil)
+	} else {
+		d.mu.Unlock()
+	}
+	if c == nil {
+		return d.findDamaged(id)
+	}
+	file, err := d.openCopy(c)
+	if err != nil {
+		return nil, nil
+	}
+	return link.FromFile(file, img), func(err error) {
+		file.Close()
+		d.condemn(c, err)
+	}
+}
+
+// Close stops all transfers and drops every image. Stored copies stay.
+func (d *Depot) Close() error {
+	d.mu.Lock()
+	d.closed = true
+	d.cancel(ErrClosed)
+	for _, e := range d.images {
+		d.retireLocked(e, ErrClosed)
+	}
+	d.mu.Unlock()
+	d.server.Close()
+	d.running.Wait()
+	return nil
+}

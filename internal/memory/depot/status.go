@@ -1,0 +1,156 @@
+package depot
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/link"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/workset"
+	"github.com/forktree/forktree/internal/sys/poll"
+)
+
+// unlimited stands in for a memory limit that is not set. Sums of it over a
+// fleet still fit in an int64.
+const unlimited = 1 << 46
+
+// An ImageStatus describes an image in memory.
+type ImageStatus struct {
+	ID          snapshot.ID
+	Have, Total int             // chunks
+	Held        snapshot.Bitmap // which ones
+	Faults      int             // chunks that a clone or a lazy child had to wait for
+
+	Startable   bool // it is whole, or it is Lazy and the code is here
+	Whole       bool
+	Lazy        bool // a lazy link was granted, or asked for while the stored copy loads; it stays set
+	LazyPending bool // the answer to a first request for a lazy link is still out
+	FromDisk    bool // it is or was loaded from the node's own stored copy
+	Idle        bool // it could be evicted
+	Standby     bool // it is arriving, and nobody has demanded it
+	Preload     bool // the same, but by Preload
+	Ahead       bool // it became whole as a standby copy
+
+	Feeding  bool // other nodes are copying it from this one
+	Measured bool // its working set is of the present
+	Stored   bool // the node has a stored copy too
+
+	Arrival workset.Arrival // while it is Startable and not Whole; else it has only Eager
+
+	Took time.Duration // to become whole, if it came at full speed and not by a patch; else 0
+
+	Parents    []string // see source.Machine.Parents
+	LazyParent string   // the latest to grant a link
+}
+
+// Images describes the images in memory, sorted by ID. It is cheap.
+func (d *Depot) Images() []ImageStatus {
+	children := d.server.Children()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	all := make([]ImageStatus, 0, len(d.images))
+	for id, e := range d.images {
+		img := e.image
+		if img.Err() != nil {
+			continue
+		}
+		s := ImageStatus{
+			ID: id, Total: img.Manifest().Chunks(), Held: img.Bitmap(), Faults: img.Faults(),
+			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(), Standby: e.standby && e.filling,
+			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent, Preload: e.preload && e.filling, Ahead: e.ahead, Took: e.took,
+		}
+		s.Have = s.Held.Count()
+		s.Whole = s.Have == s.Total
+		s.Measured, s.Stored = img.Reads() != image.Reads{}, d.copies[id] != nil
+		s.Arrival.Eager = e.feed.Eager
+		s.Feeding = slices.ContainsFunc(children, func(c link.Child) bool { return c.Snapshot == id })
+		if s.Startable = s.Whole || e.lazy && poll.Closed(img.CodeReady()); s.Startable && !s.Whole {
+			s.Arrival = e.arrival(s)
+		}
+		all = append(all, s)
+	}
+	slices.SortFunc(all, func(a, b ImageStatus) int { return compareIDs(a.ID, b.ID) })
+	return all
+}
+
+// arrival gathers what a lazy clone's speed depends on.
+func (e *entry) arrival(s ImageStatus) workset.Arrival {
+	set := e.image.OftenRead()
+	reads, inSet := e.image.Reads(), set.Count()
+	set.Add(s.Held, s.Total)
+	a := workset.Arrival{
+		Inside: float64(reads.Inside), Outside: float64(reads.Outside), Elapsed: time.Since(e.began),
+		Chunks: s.Total, Missing: s.Total - s.Have, SetChunks: inSet, SetMissing: set.Count() - s.Have,
+		Eager: e.feed.Eager || e.fromDisk, // a node loads its stored copy when it has no other way to serve
+	}
+	if e.fetch != nil {
+		a.Fault = e.fetch.FaultTime()
+	} else {
+		a.Fault = workset.DiskFault
+	}
+	return a
+}
+
+// Orphans counts the times that an image lost a parent, and how each ended.
+// Parents that are lost at the same time count once.
+type Orphans struct{ Seen, Rescued, Killed int }
+
+// Stats describes the depot as a whole. Counts run from the node's start.
+type Stats struct {
+	SlotsUsed, SlotsFree, PeakSlots int
+	LazyUnsupported                 error // why this node can only fork in full, or nil
+
+	Feeding  []link.Child // each bulk stream and lazy link being served
+	Children int          // the distinct nodes among them
+	Streams  int          // the bulk streams among them
+
+	MemoryFree int64 // under the limit, counting what evicting idle images would give; huge without a limit
+	ImageBytes int64 // what the images take once whole, with the compressed payloads that they keep
+
+	ReserveBytes, ReserveMissingBytes int64 // touched for the next image, and still to be
+	StandbyBytes                      int64 // all that counts against the standby limit
+
+	BytesSent, BytesReceived map[snapshot.ID]map[string]int64 // of sealed chunks, by snapshot and peer
+	Orphans                  Orphans
+}
+
+// Available is the memory that an image could have if every idle one were evicted. It is
+// less than nothing on a node that is over its limit.
+func (d *Depot) Available() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free, idle := d.memoryLocked()
+	return free + idle
+}
+
+// Stats returns the depot's present figures.
+func (d *Depot) Stats() Stats {
+	s := Stats{
+		LazyUnsupported: image.LazySupported(), Feeding: d.server.Children(),
+		BytesSent: d.server.Sent.Totals(), BytesReceived: d.client.Received.Totals(),
+	}
+	s.SlotsUsed, s.SlotsFree, s.PeakSlots = d.slots.Count()
+	for i, child := range s.Feeding {
+		if i == 0 || child.Node != s.Feeding[i-1].Node {
+			s.Children++
+		}
+		if !child.Lazy {
+			s.Streams++
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free, idle := d.memoryLocked()
+	s.MemoryFree, s.Orphans = max(free+idle, 0), d.orphans
+	for _, e := range d.images {
+		s.ImageBytes += e.footprint() + e.payloadBytes()
+	}
+	s.ReserveBytes, s.ReserveMissingBytes = d.reserve.Bytes()
+	s.StandbyBytes = s.ReserveBytes
+	within, _ := d.fitStandbyLocked(d.byWantLocked(), d.config.StandbyLimit)
+	for _, e := range within {
+		s.StandbyBytes += e.footprint() + e.payloadBytes()
+	}
+	return s
+}

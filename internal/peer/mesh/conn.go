@@ -1,0 +1,382 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forktree/forktree/internal/sys/panics"
+)
+
+const (
+	watchTick = 20 * time.Millisecond
+	// Silence from a peer that owes an answer, beyond its round trip.
+	suspectAfter = 60 * time.Millisecond
+	deadAfter    = 2 * time.Second
+	// A peer that owes nothing is pinged after pingAfter of silence, if this node
+	// has a use for it. After staleAfter it gets no call until it has answered,
+	// since a call into an old partition would be lost.
+	pingAfter, staleAfter = time.Second, 2 * time.Second
+
+	// keptBuffer is the largest write buffer that is used again.
+	keptBuffer = 256 << 10
+)
+
+type conn struct {
+	mesh *Mesh
+	raw  net.Conn
+	node string
+	born time.Time
+
+	heard     atomic.Bool // since the watchdog's last look
+	heardAt   atomic.Int64
+	suspect   atomic.Bool
+	swamped   atomic.Bool   // the outbox, for those who do not hold mu
+	roundTrip atomic.Int64  // the least that a ping has taken
+	echoed    atomic.Int64  // the age at which the last ping that was answered had been sent
+	silence   time.Duration // the watchdog's own
+
+	mu       sync.Mutex
+	closed   bool
+	outbox   outbox
+	flushing bool   // one goroutine has the right to write
+	batch    []byte // that goroutine's own
+	pinged   bool   // and not yet answered
+	lastID   uint64
+	calls    map[uint64]*call
+	serving  map[uint64]context.CancelFunc // the peer's calls
+}
+
+// A call is one that this node has made. Whoever takes it out of conn.calls ends it.
+type call struct {
+	message
+	writing atomic.Bool // the caller itself is in a write
+
+	ended sync.WaitGroup
+	reply []byte
+	err   error
+}
+
+func (c *call) end(reply []byte, err error) {
+	c.reply, c.err = reply, err
+	c.ended.Done()
+}
+
+// fail ends a call that has had no answer, with conn.mu held.
+func (c *call) fail() {
+	if c.withdraw(); c.begun {
+		c.end(nil, ErrNoReply)
+	} else {
+		c.end(nil, ErrNotSent)
+	}
+}
+
+func newConn(m *Mesh, raw net.Conn, node string) *conn {
+	// Lanes are of no use if the kernel has megabytes lined up beyond them.
+	if socket, ok := raw.(interface{ KeepLittleUnsent() }); ok {
+		socket.KeepLittleUnsent()
+	}
+	return &conn{mesh: m, raw: raw, node: node, born: time.Now(), calls: map[uint64]*call{}, serving: map[uint64]context.CancelFunc{}}
+}
+
+func (c *conn) age() time.Duration { return time.Since(c.born) }
+
+// Read counts any bytes as a sign of life, even part of a large frame.
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.raw.Read(p)
+	c.heard.Store(true)
+	c.heardAt.Store(int64(c.age()))
+	c.suspect.Store(err != nil)
+	return n, err
+}
+
+func (c *conn) read() {
+	c.ping()
+	r := frameReader{in: bufio.NewReaderSize(c, 8<<10)}
+	var spokeAt time.Duration
+	for {
+		f, err := r.next()
+		if err != nil {
+			return
+		}
+		switch f.kind {
+		case kindNote:
+			c.contain(func() { c.mesh.config.Note(c.node, f.payload) })
+		case kindCall:
+			c.accept(f)
+		case kindCancel:
+			c.mu.Lock()
+			cancel := c.serving[f.id]
+			c.mu.Unlock()
+			if cancel != nil {
+				cancel()
+			}
+		case kindFailed:
+			c.answered(f.id, nil, ErrNoReply)
+		case kindReply:
+			c.answered(f.id, f.payload, nil)
+		case kindBusy:
+			c.answered(f.id, nil, ErrNotSent)
+		case kindPiece:
+			// The sender's pings may be seconds behind in the network's queues.
+			if now := c.age(); now-spokeAt > watchTick {
+				spokeAt = now
+				c.sendLater(kindAlive, 0, nil)
+			}
+		case kindPing:
+			c.sendLater(kindPong, f.id, nil)
+		case kindPong:
+			c.echoed.Store(int64(f.id))
+			if took, least := int64(c.age())-int64(f.id), c.roundTrip.Load(); least == 0 || took < least {
+				c.roundTrip.Store(took)
+			}
+			c.mu.Lock()
+			c.pinged = false
+			c.mu.Unlock()
+		}
+	}
+}
+
+// contain keeps a panic over one message from ending the node.
+func (c *conn) contain(handle func()) {
+	defer func() {
+		if bug := recover(); bug != nil {
+			panics.Report(c.mesh.config.Log, "a message from "+c.node, bug)
+		}
+	}()
+	handle()
+}
+
+// accept starts serving a call, which can be cancelled from the next frame on.
+func (c *conn) accept(call frame) {
+	c.mu.Lock() // so that Drain sees every call that it did not turn away
+	if c.swamped.Load() || c.mesh.draining.Load() {
+		c.mu.Unlock()
+		c.sendLater(kindBusy, call.id, nil)
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.serving[call.id] = cancel
+	c.mu.Unlock()
+	c.mesh.wakeWatchdog()
+	go c.serve(ctx, call)
+}
+
+func (c *conn) serve(ctx context.Context, call frame) {
+	k, payload := kindFailed, []byte(nil)
+	c.contain(func() { k, payload = kindReply, c.mesh.config.Serve(ctx, c.node, call.payload) })
+	reply := newMessage(k, call.id, payload)
+	if len(payload) > turnBytes && c.mesh.config.ClientOf != nil {
+		c.contain(func() { reply.client = c.mesh.config.ClientOf(call.payload) })
+	}
+	c.mu.Lock()
+	delete(c.serving, call.id)
+	_, flush := c.queue(reply)
+	c.mu.Unlock()
+	if flush {
+		c.flushAll()
+	}
+}
+
+func (c *conn) note(payload []byte) {
+	c.sendLater(kindNote, 0, payload)
+	c.keepInTouch()
+}
+
+// keepInTouch returns how long the peer has been silent.
+func (c *conn) keepInTouch() time.Duration {
+	silent := c.age() - time.Duration(c.heardAt.Load())
+	if silent > pingAfter {
+		c.ping()
+	}
+	return silent
+}
+
+func (c *conn) ping() {
+	c.mu.Lock()
+	already := c.pinged
+	c.pinged = true
+	c.mu.Unlock()
+	if !already {
+		c.sendLater(kindPing, uint64(c.age()), nil)
+		c.mesh.wakeWatchdog()
+	}
+}
+
+func (c *conn) call(ctx context.Context, timeout time.Duration, parts [][]byte) ([]byte, error) {
+	call := &call{message: message{kind: kindCall, parts: parts}}
+	call.ended.Add(1)
+	c.mu.Lock()
+	c.lastID++
+	call.id = c.lastID
+	queued, flush := c.queue(&call.message)
+	if queued {
+		c.calls[call.id] = call
+	}
+	c.mu.Unlock()
+	if !queued {
+		return nil, ErrNotSent
+	}
+	c.mesh.wakeWatchdog()
+	// A short call saves a goroutine's wake-up by making its own write.
+	writes := flush && call.size <= turnBytes
+	call.writing.Store(writes)
+	timer := time.AfterFunc(timeout, func() { c.giveUp(call) })
+	defer timer.Stop()
+	defer context.AfterFunc(ctx, func() { c.cancel(call) })()
+	if writes {
+		flush = c.flush()
+		call.writing.Store(false)
+	}
+	if flush {
+		go c.flushAll()
+	}
+	call.ended.Wait()
+	return call.reply, call.err
+}
+
+// giveUp ends a call whose time is over, and no other. But if in all that time
+// the caller's one small write has not gone, the link is of no use though the
+// peer is still heard, and only hanging up frees the caller.
+func (c *conn) giveUp(call *call) {
+	if call.writing.Load() {
+		c.close()
+		return
+	}
+	c.mu.Lock()
+	open := c.calls[call.id] != nil
+	if open {
+		delete(c.calls, call.id)
+		call.fail()
+	}
+	c.mu.Unlock()
+	if open {
+		c.sendLater(kindCancel, call.id, nil)
+	}
+}
+
+// cancel tells the peer that a call is no longer wanted. A long call that has not
+// all been written is taken back instead, as the news would overtake it.
+func (c *conn) cancel(call *call) {
+	c.mu.Lock()
+	open := c.calls[call.id] != nil
+	unsent := open && call.size > turnBytes && call.taken < call.size
+	if unsent {
+		delete(c.calls, call.id)
+		call.withdraw()
+	}
+	c.mu.Unlock()
+	if unsent {
+		call.end(nil, ErrNotSent)
+	} else if open {
+		c.sendLater(kindCancel, call.id, nil)
+	}
+}
+
+func (c *conn) answered(id uint64, reply []byte, err error) {
+	c.mu.Lock()
+	call := c.calls[id]
+	if call != nil {
+		delete(c.calls, id)
+		call.withdraw()
+	}
+	c.mu.Unlock()
+	if call != nil {
+		call.end(reply, err)
+	}
+}
+
+// queue adds a message to the outbox, with mu held. The caller must see to a
+// flush if told to.
+func (c *conn) queue(m *message) (queued, flush bool) {
+	if c.closed || !c.outbox.add(m) {
+		return false, false
+	}
+	if c.outbox.swamped() {
+		c.swamped.Store(true)
+	}
+	flush = !c.flushing
+	c.flushing = true
+	return true, flush
+}
+
+// sendLater is for callers that must not block.
+func (c *conn) sendLater(k kind, id uint64, payload []byte) {
+	m := newMessage(k, id, payload)
+	c.mu.Lock()
+	queued, flush := c.queue(m)
+	c.mu.Unlock()
+	if flush {
+		go c.flushAll()
+	} else if !queued && k != kindNote {
+		c.close() // the peer asks and asks, and reads no answer
+	}
+}
+
+// flush makes one write. If there is more, the caller must see to another.
+func (c *conn) flush() (more bool) {
+	c.mu.Lock()
+	batch := c.outbox.take(c.batch[:0])
+	if c.swamped.Load() {
+		c.swamped.Store(c.outbox.swamped())
+	}
+	c.mu.Unlock()
+
+	if _, err := c.raw.Write(batch); err != nil {
+		c.close()
+		return false
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cap(batch) <= keptBuffer {
+		c.batch = batch
+	}
+	c.flushing = !c.outbox.empty()
+	return c.flushing
+}
+
+func (c *conn) flushAll() {
+	for c.flush() {
+	}
+}
+
+// check is one tick of the watchdog. It reports whether the peer owes an answer.
+// One that is being served owes signs of life, so that its calls end if it dies.
+func (c *conn) check() bool {
+	c.mu.Lock()
+	owes := c.pinged || len(c.calls) > 0 || len(c.serving) > 0 || c.flushing
+	c.mu.Unlock()
+	if c.heard.Swap(false) || !owes {
+		c.silence = 0
+		return owes
+	}
+	c.silence += watchTick
+	c.ping() // a slow function is not a dead node
+	roundTrip := time.Duration(c.roundTrip.Load())
+	if roundTrip > 0 && c.silence > suspectAfter+roundTrip {
+		c.suspect.Store(true)
+	}
+	if c.silence > deadAfter+roundTrip {
+		c.close()
+	}
+	return true
+}
+
+func (c *conn) close() {
+	c.suspect.Store(true)
+	c.mu.Lock()
+	c.closed, c.outbox = true, outbox{}
+	for id, call := range c.calls {
+		call.fail()
+		delete(c.calls, id)
+	}
+	for _, cancel := range c.serving {
+		cancel()
+	}
+	c.mu.Unlock()
+	c.raw.Close()
+}

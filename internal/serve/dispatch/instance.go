@@ -1,0 +1,322 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/telemetry/event"
+)
+
+const (
+	// startLimit ends a fork that hangs, within a scale-out's 30 s.
+	startLimit = 25 * time.Second
+	// sampleTries is how often a clone with its whole image may miss the deadline,
+	// and how often any clone may answer 5xx.
+	sampleTries = 5
+	// coldSampleTries is how often a replica may miss it, since it has yet to compile its code.
+	coldSampleTries = 100
+	// samplePause is how much longer a server is left alone after each further failure.
+	samplePause = 500 * time.Millisecond
+	// After a fork fails, the next waits, longer each time.
+	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
+)
+
+// Info describes an instance.
+type Info struct {
+	ID, Function, Snapshot string
+	Mode                   string // local, lazy, full or cold
+	Parent                 string // the node's own name for a local fork, and empty for a replica
+	PID                    int
+	Ready                  bool
+	Started                time.Time
+}
+
+// An instance holds a right and room from before its process exists until after
+// that is gone. Its fields are under the pool's lock.
+type instance struct {
+	Info
+	snapshot     snapshot.ID
+	privateBytes int64 // the most memory that it may gather beside the image
+	process      runtime.Instance
+	whole        <-chan struct{}
+	lanes        int     // requests that it can have at once
+	concurrency  float64 // how many of those it really works on at once
+	busy         int     // those that it has, and one more if that is lined up
+	slow         bool    // nothing is lined up behind what it is doing now
+	overdue      bool    // it is waiting for a request that ran past its timeout
+	idempotent   bool    // as its own revision says
+	held         bool    // ready, but waiting for the rest of its revision
+	retired      string  // why; it takes no further request
+	withdrawn    string  // why it is to be retired as soon as it has started
+	traced       bool    // it shows, or will, what requests read
+	unseen       int     // requests that it has served since its trace was looked at
+}
+
+// Instances describes everything that counts against the quota.
+func (p *Pool) Instances() []Info {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	infos := make([]Info, len(p.instances))
+	for i, in := range p.instances {
+		infos[i] = in.Info
+	}
+	return infos
+}
+
+// AsCold returns the source as one of replicas.
+func (s Source) AsCold() Source {
+	s.Cold, s.StartTime, s.CopyBytes, s.CostlyForks = true, s.Function.Start.Took, s.Function.Start.Bytes, true
+	return s
+}
+
+// fork starts an instance, with mu held and its room taken.
+func (p *Pool) fork(source Source) {
+	in := &instance{snapshot: source.Snapshot, lanes: source.Function.Lanes(), Info: Info{
+		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function,
+		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
+	}}
+	in.idempotent = source.Function.Idempotent
+	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
+	if _, expires := source.Function.Expiry(); expires && !source.Cold && !source.Function.ClonedAt(p.node.Now()) {
+		source = source.AsCold() // it has expired since the pool was given it
+	}
+	traced := !source.Cold && p.beginTrace(in, source)
+	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
+	if source.Cold {
+		in.Mode, in.Parent = event.ModeCold, ""
+	} else if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
+		in.Mode, in.Parent = event.ModeLocal, p.node.Name
+	}
+	p.instances = append(p.instances, in)
+	if p.starting++; p.ready+p.starting == 1 {
+		p.firstAt = in.Started
+	}
+	p.lives.Go(func() { p.live(in, source.Function, traced) })
+}
+
+// live is an instance's whole life.
+func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
+	p.log(in, event.Event{Kind: event.InstanceStarted, Mode: in.Mode, Parent: in.Parent})
+	img, unpin, ok := p.node.Acquire(in.snapshot)
+	if !ok {
+		p.end(in, errors.New("the image is gone"))
+		return
+	}
+	defer unpin()
+	wholeAtBirth := poll.Closed(img.Whole())
+
+	start, limit, tries := p.node.Runtime.Clone, startLimit, sampleTries
+	if in.Mode == event.ModeCold {
+		start, limit, tries = p.startReplica, startLimit+fn.WarmupTimeout, coldSampleTries
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, limit)
+	defer cancel()
+	process, err := start(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }})
+	if err != nil {
+		p.end(in, err)
+		return
+	}
+	defer context.AfterFunc(p.ctx, process.Kill)()
+	p.mu.Lock()
+	in.process, in.whole, in.PID = process, img.Whole(), process.PID()
+	p.mu.Unlock()
+
+	sample, err := prove(ctx, process, fn, img.Whole(), tries)
+	if settler, ok := process.(runtime.Settler); ok && err == nil {
+		err = settler.Settle(ctx)
+	}
+	if err == nil {
+		err = p.awaitPages(ctx, in)
+	}
+	if err != nil && len(fn.AllowHosts)+len(fn.Databases) > 0 {
+		process.Stop() // its hook or a timer may have taken work from a host
+	} else if err != nil {
+		process.Kill()
+	} else {
+		p.admit(in, sample, wholeAtBirth)
+		p.follow(in, img)
+		select {
+		case <-process.Retiring():
+			p.replace(in)
+		case <-process.Gone():
+		}
+	}
+	<-process.Gone()
+	if work := process.CutOff(); work != "" {
+		p.log(in, event.Event{Kind: event.WorkCutOff, Reason: work})
+	}
+	p.end(in, err)
+}
+
+// startReplica waits for the whole image, which a clone need not.
+func (p *Pool) startReplica(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
+	select {
+	case <-spec.Image.Whole():
+		return p.node.Runtime.Start(ctx, spec)
+	case <-spec.Image.Lost():
+		return nil, spec.Image.Err()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// grow sets more of the node's memory aside for an instance, if it has that to spare.
+func (p *Pool) grow(in *instance, bytes int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.node.FreeMemory.Add(-bytes) < 0 {
+		return false
+	}
+	in.privateBytes += bytes
+	return true
+}
+
+// replace retires an instance at its own wish. Its successor starts at once, if
+// there is a right and room for both.
+func (p *Pool) replace(in *instance) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.retire(in, "it asked to be replaced")
+	p.reconcile()
+	p.node.Changed()
+}
+
+// prove runs the sample until it is answered within the deadline, and not with 5xx.
+// A buyer's request should not be the one that waits for a new clone's first pages.
+func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, whole <-chan struct{}, mostTries int) (time.Duration, error) {
+	for tries, failures := 0, 0; ; {
+		if poll.Closed(whole) {
+			tries++
+		}
+		began := time.Now()
+		response, err := process.Invoke(ctx, nil, fn.SampleRequest())
+		if err != nil {
+			return 0, fmt.Errorf("the sample request failed: %w", err)
+		}
+		took := time.Since(began)
+		// A pool may spend a request on finding each of its connections dead.
+		if answer, _ := abi.ParseResponse(response); answer.Status >= http.StatusInternalServerError {
+			if failures++; failures == sampleTries {
+				return 0, fmt.Errorf("the sample request was answered with %d", answer.Status)
+			}
+			if fn.Runtime == manifest.RuntimeProcess { // which may be shedding load, or about to reconnect
+				poll.Sleep(ctx, time.Duration(failures-1)*samplePause)
+			}
+			continue
+		}
+		if took <= fn.Deadline {
+			return took, nil
+		}
+		if tries >= mostTries || ctx.Err() != nil {
+			return 0, fmt.Errorf("the sample request takes %v; raise the manifest's deadline above %v", took.Round(time.Millisecond), fn.Deadline)
+		}
+	}
+}
+
+// awaitPages holds back a clone that was started early. It has answered the sample,
+// but other requests read other pages.
+func (p *Pool) awaitPages(ctx context.Context, in *instance) error {
+	p.mu.Lock()
+	early := p.early
+	p.mu.Unlock()
+	if early != nil {
+		select {
+		case <-early:
+		case <-in.whole:
+		case <-ctx.Done():
+		case <-in.process.Gone():
+			return errors.New("its process died while its pages were on their way")
+		}
+	}
+	return nil
+}
+
+func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
+	took := time.Since(in.Started)
+	p.log(in, event.Event{Kind: event.InstanceReady, Mode: in.Mode, Took: took})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	in.Ready = true
+	if p.starting, p.ready = p.starting-1, p.ready+1; p.ready == 1 {
+		p.firstAt = time.Now()
+	}
+	p.failure, p.backoff = "", 0
+	p.sizer.Started(took, sample, wholeAtBirth)
+	if !p.isCanary(in) {
+		p.forkedFor = in.snapshot
+	}
+	if p.stopping {
+		p.retire(in, nodeStops)
+	} else if in.withdrawn != "" {
+		p.retire(in, in.withdrawn)
+	} else if in.held = p.mustWait(in); in.held {
+		p.reconcile()
+	} else {
+		p.offer(in)
+	}
+	p.node.Changed()
+}
+
+// retire takes a ready instance out of service, with mu held. A busy one is
+// stopped when its request ends.
+func (p *Pool) retire(in *instance, why string) {
+	if in.retired != "" {
+		return
+	}
+	if in.overdue && (poll.Closed(in.process.Retiring()) || poll.Closed(in.process.Gone())) {
+		why = runtime.ErrTimeout.Error()
+	}
+	in.retired, in.Ready = why, false
+	p.ready--
+	p.idle = slices.DeleteFunc(p.idle, func(other *instance) bool { return other == in })
+	if in.busy == 0 || in.overdue { // nobody waits for that answer
+		in.process.Stop()
+	}
+}
+
+// end gives back the right and the room of an instance that has no process.
+// startErr is set if it never became ready.
+func (p *Pool) end(in *instance, startErr error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if startErr != nil {
+		p.starting--
+		in.retired = startErr.Error()
+		if p.isCanary(in) {
+			p.canaryAt = time.Now().Add(maxBackoff)
+		} else {
+			p.fail(startErr)
+		}
+	}
+	p.retire(in, "its process died")
+	p.instances = slices.DeleteFunc(p.instances, func(other *instance) bool { return other == in })
+	p.node.Room.giveBack()
+	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.retired})
+	p.reconcile()
+	p.node.Changed()
+}
+
+// fail holds further forks back for a while, with mu held. Forks that fail
+// together count once.
+func (p *Pool) fail(err error) {
+	if time.Now().After(p.forkAt) {
+		p.backoff = min(maxBackoff, max(minBackoff, 2*p.backoff))
+	}
+	p.failure, p.forkAt = event.Text(err.Error()), time.Now().Add(p.backoff)
+}
+
+func (p *Pool) log(in *instance, e event.Event) {
+	e.Function, e.Snapshot, e.Instance = p.function, in.Snapshot, in.ID
+	p.node.Log(e)
+}

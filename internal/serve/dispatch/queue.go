@@ -1,0 +1,290 @@
+package dispatch
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/sys/panics"
+	"github.com/forktree/forktree/internal/sys/poll"
+)
+
+// maxQueue bounds the queue whatever the estimates say.
+const maxQueue = 4096
+
+// Run fails with one of these, or with one of package runtime's errors. After
+// these the function has not seen the request.
+var (
+	ErrBusy    = errors.New("no instance was free in time")
+	ErrRecheck = errors.New("there may be a better place for the request")
+	ErrHungUp  = errors.New("the client hung up while the request was queued")
+	// ErrNotIdempotent is from RunIdempotent alone.
+	ErrNotIdempotent = errors.New("the request may be run twice, which the instance's revision does not allow")
+)
+
+var errPanicked = errors.New("the node failed on a request")
+
+type waiter struct {
+	since   time.Time
+	granted chan *instance // nil means ErrRecheck
+	place   *list.Element  // nil once it has left the queue
+}
+
+// An Answer is a function's response, in package abi's format.
+type Answer struct {
+	Instance, Snapshot string
+	Response           []byte
+}
+
+// Outlook returns how long a request would wait here, and then run.
+func (p *Pool) Outlook() (wait, service time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.outlook(p.state())
+}
+
+func (p *Pool) outlook(state pool.State) (wait, service time.Duration) {
+	if wait = p.sizer.Wait(state); p.canaryAlone() {
+		wait = pool.Never
+	}
+	return wait, p.sizer.Duration()
+}
+
+// Run gives the request to the first instance that is free, if there is one
+// before startBy, and appends the response to dst. ctx ends when the client
+// hangs up.
+func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
+	return p.run(ctx, client, dst, request, startBy, false)
+}
+
+// RunIdempotent is Run for a request that has run before, or may be run again. Only
+// an instance whose own revision is idempotent gets it.
+func (p *Pool) RunIdempotent(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
+	return p.run(ctx, client, dst, request, startBy, true)
+}
+
+func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time, idempotentOnly bool) (Answer, error) {
+	in, joined, err := p.acquireFor(ctx, client, startBy)
+	if err != nil {
+		return Answer{}, err
+	}
+	var response []byte
+	var took time.Duration
+	whole := poll.Closed(in.whole)
+	if err = ErrNotIdempotent; in.idempotent || !idempotentOnly {
+		response, took, err = in.invoke(ctx, dst, request)
+	}
+	occupied := errors.Is(err, runtime.ErrOccupied)
+	if !occupied && err != ErrNotIdempotent && !errors.Is(err, runtime.ErrNotStarted) {
+		p.executed.Add(1)
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	release := p.releaseWhenRecovered
+	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
+	p.stopRunning(joined)
+	p.shares.Leave(time.Since(p.born), joined, took)
+	switch in.slow = occupied; {
+	case occupied:
+		release = p.release
+		return Answer{}, ErrRecheck
+	case err == ErrNotIdempotent:
+		release = p.release
+		return Answer{}, err
+	case errors.Is(err, runtime.ErrBadResponse): // the instance is none the worse
+	case errors.Is(err, runtime.ErrOverdue):
+		in.overdue = true
+	case err != nil:
+		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
+	default:
+		// Planning counts in whole instances. Requests beyond those that an instance really
+		// works on at once only wait for each other inside it.
+		share := time.Duration(float64(took) / max(in.concurrency, float64(min(in.busy, in.lanes))))
+		if joined.Long {
+			p.sizer.ServedLong(share)
+		} else {
+			p.sizer.Served(share, whole)
+		}
+		if !joined.Long && in.lanes > 1 {
+			p.sizer.Ran(took)
+		}
+		in.unseen++
+	}
+	return Answer{in.ID, in.Snapshot, response}, err
+}
+
+func (in *instance) invoke(ctx context.Context, dst, request []byte) (response []byte, took time.Duration, err error) {
+	defer func() {
+		if bug := recover(); bug != nil {
+			panics.Report(nil, "a request to "+in.ID, bug)
+			in.process.Kill() // it may be in no state to stop by itself
+			err = errPanicked
+		}
+	}()
+	if pipeliner, ok := in.process.(runtime.Pipeliner); ok {
+		return pipeliner.InvokePipelined(ctx, dst, request, pool.LinePatience)
+	}
+	began := time.Now()
+	response, err = in.process.Invoke(ctx, dst, request)
+	return response, time.Since(began), err
+}
+
+// releaseWhenRecovered keeps an instance busy while it recovers from a timeout, so that no
+// request waits for it while another is free. mu is held.
+func (p *Pool) releaseWhenRecovered(in *instance) {
+	if recoverer, ok := in.process.(runtime.Recoverer); ok && in.retired == "" {
+		if recovered := recoverer.Recovering(); recovered != nil {
+			in.slow = true
+			go func() {
+				<-recovered
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				in.slow = false
+				p.releaseRecovered(in)
+			}()
+			return
+		}
+	}
+	p.releaseRecovered(in)
+}
+
+func (p *Pool) releaseRecovered(in *instance) {
+	if in.overdue && poll.Closed(in.process.Retiring()) {
+		p.retire(in, runtime.ErrTimeout.Error())
+	}
+	in.overdue = false
+	p.release(in)
+}
+
+// Parked reports whether requests wait here with no instance to count on.
+func (p *Pool) Parked() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.Len() > 0 && p.state().Parked()
+}
+
+// Recheck sends parked requests back to be routed again.
+func (p *Pool) Recheck() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.state().Parked() {
+		for p.queue.Len() > 0 {
+			p.grant(nil)
+		}
+	}
+}
+
+// enqueue returns a free instance, or else a place in the queue, or neither if that is full.
+func (p *Pool) enqueue() (*instance, *waiter) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if in := p.takeIdle(); in != nil || p.queue.Len() >= maxQueue {
+		return in, nil
+	}
+	w := &waiter{since: time.Now(), granted: make(chan *instance, 1)}
+	w.place = p.queue.PushBack(w)
+	waits := false
+	defer func() { // after a panic nobody would be there to take an instance
+		if !waits && w.place != nil {
+			p.queue.Remove(w.place)
+		}
+	}()
+	p.reconcile()
+	waits = true
+	return nil, w
+}
+
+func (p *Pool) acquire(ctx context.Context, startBy time.Time) (*instance, error) {
+	in, w := p.enqueue()
+	if in != nil {
+		return in, nil
+	} else if w == nil {
+		return nil, ErrBusy
+	}
+	timer := time.NewTimer(time.Until(startBy))
+	defer timer.Stop()
+	select {
+	case in = <-w.granted:
+	case <-timer.C:
+		if p.leave(w) {
+			return nil, ErrBusy
+		}
+		in = <-w.granted
+	case <-ctx.Done():
+		if p.leave(w) {
+			return nil, ErrHungUp
+		}
+		in = <-w.granted
+	}
+	if in == nil {
+		return nil, ErrRecheck
+	}
+	if ctx.Err() != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.release(in)
+		return nil, ErrHungUp
+	}
+	return in, nil
+}
+
+// leave reports whether the waiter was still in the queue.
+func (p *Pool) leave(w *waiter) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if w.place == nil {
+		return false
+	}
+	p.queue.Remove(w.place)
+	return true
+}
+
+func (p *Pool) grant(in *instance) {
+	w := p.queue.Remove(p.queue.Front()).(*waiter)
+	w.place = nil
+	w.granted <- in
+}
+
+// release ends one of an instance's requests, with mu held.
+func (p *Pool) release(in *instance) {
+	if in.busy--; in.busy == in.lanes {
+		p.lined--
+	}
+	p.offer(in)
+}
+
+// offer finds work for an instance's free lanes, with mu held.
+func (p *Pool) offer(in *instance) {
+	if in.retired == "" {
+		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split(); in.busy++ {
+			p.grant(in)
+		}
+		if in.busy == in.lanes && p.mayLineUp(in) {
+			in.busy, p.lined = in.busy+1, p.lined+1
+			p.grant(in)
+		}
+		if in.busy >= in.lanes {
+			return
+		}
+		if !slices.Contains(p.idle, in) {
+			p.idle = append(p.idle, in)
+		}
+	} else if in.busy == 0 {
+		in.process.Stop()
+	}
+	p.reconcile()
+}
+
+// mayLineUp says whether a busy instance is to be given its next request now.
+func (p *Pool) mayLineUp(in *instance) bool {
+	_, able := in.process.(runtime.Pipeliner)
+	return able && !in.slow && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
+		p.ready <= p.purse.Usable() && !p.mixed()
+}

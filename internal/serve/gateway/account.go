@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/sys/rawio"
+)
+
+const (
+	// A client is stalled if the node is blocked on its socket, and it has not
+	// moved progressBytes for stallTime.
+	stallTime, progressBytes = 20 * time.Millisecond, 16 << 10
+	// A large body or answer is never stalled while it moves at steadyRate, in bytes a second. What
+	// it moves faster counts for later, up to its credit. A reader is seen to move only a whole piece at a time.
+	steadyRate                   = 8 << 10
+	sendingCredit, readingCredit = 2 * time.Second, rawio.SmallBytes / steadyRate * time.Second
+	// lastWordTime is all that is left to a client that was shed, to be told so.
+	lastWordTime = 100 * time.Millisecond
+)
+
+// An account is a client's socket, and its part of the budget. To shed the client
+// is to make the socket's deadline pass, so deadlines are set through awaitClient.
+type account struct {
+	stream
+	budget *Budget
+	fixed  int64                  // bytes, for the connection itself
+	ready  func(event int16) bool // whether the socket can be read or written now
+
+	hadOwnAnswer bool // only the connection's goroutine uses it
+
+	mu       sync.Mutex
+	held     int64
+	owner    *share        // nil if it counts for no client
+	credit   time.Duration // 0 unless a large body or answer is on its way
+	blocked  int16         // POLLIN or POLLOUT during a read or a write, else 0
+	deadline time.Time
+	paused   *time.Timer // nil unless the client is being held back
+	uses     int         // how often it has been used, while it is idle; otherwise 0
+	since    time.Time   // when the client last made progress, or with credit when it will have fallen behind
+	moved    int         // bytes since then
+	shed     bool        // the budget counts neither its bytes nor its descriptor
+}
+
+// readiness returns an account's ready for a real socket.
+func readiness(socket rawio.Socket) func(event int16) bool {
+	return func(event int16) (ready bool) {
+		if raw, err := socket.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) {
+				n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+				ready = n != 0
+			})
+		}
+		return ready
+	}
+}
+
+func (a *account) Await() error {
+	a.begin(unix.POLLIN)
+	err := a.stream.Await()
+	if err != nil && a.wasShed() && a.ready(unix.POLLIN) { // a request has crossed with the decision
+		err = nil
+	}
+	a.end(0, err)
+	return err
+}
+
+func (a *account) Read(p []byte) (int, error) {
+	a.begin(unix.POLLIN)
+	n, err := a.stream.Read(p)
+	a.end(n, err)
+	return n, err
+}
+
+// Write goes in pieces, so that a client that reads a large answer is seen to.
+func (a *account) Write(p []byte) (written int, err error) {
+	for n := 0; written < len(p) && err == nil; written += n {
+		a.begin(unix.POLLOUT)
+		n, err = a.stream.Write(p[written:min(len(p), written+rawio.SmallBytes)])
+		a.end(n, err)
+	}
+	return written, err
+}
+
+func (a *account) begin(event int16) {
+	a.mu.Lock()
+	a.blocked = event
+	a.mu.Unlock()
+}
+
+func (a *account) end(moved int, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.shed && a.blocked == 0 && err == nil { // shed during this call, which was in fact over
+		a.setShed(false)
+		a.SetDeadline(a.deadline)
+	}
+	wrote := a.blocked == unix.POLLOUT && err == nil && !a.shed
+	if a.blocked, a.moved = 0, a.moved+moved; a.credit > 0 {
+		now, earned := time.Now(), time.Duration(moved)*time.Second/steadyRate
+		a.since = now.Add(min(a.since.Sub(now)+earned, a.credit))
+		if wrote { // The function has run, so a steady reader gets its time, also for what its kernel takes in a lump.
+			a.deadline = a.deadline.Add(earned)
+			a.SetDeadline(a.deadline)
+		}
+	} else if a.moved >= progressBytes {
+		a.since, a.moved = time.Now(), 0
+	}
+}
+
+// beginTransfer says that the client's step is a large body or answer, and what credit it begins with.
+func (a *account) beginTransfer(first, most time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.since, a.credit = time.Now().Add(first), most
+}
+
+// awaitClient gives the client that long for its next step, to send or to read.
+func (a *account) awaitClient(patience time.Duration) { a.await(patience, 0) }
+
+// await is awaitClient, between requests. A connection that has not been used yet
+// was opened for a request, and so is not idle.
+func (a *account) await(patience time.Duration, uses int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.shed {
+		patience = lastWordTime
+	}
+	a.since, a.moved, a.uses, a.credit = time.Now(), 0, uses, 0
+	a.deadline = a.since.Add(patience)
+	a.SetDeadline(a.deadline)
+}
+
+// pause holds the client back. Meanwhile it counts as stalled, and to shed it ends the pause.
+func (a *account) pause(wait time.Duration) {
+	timer := time.NewTimer(wait)
+	a.mu.Lock()
+	if a.paused, a.since = timer, time.Now(); a.shed {
+		timer.Reset(0)
+	}
+	a.mu.Unlock()
+	<-timer.C
+	a.mu.Lock()
+	a.paused = nil
+	a.mu.Unlock()
+}
+
+// waste is the bytes that a stalled client holds, times the seconds for which it has stalled. mu is held.
+func (a *account) waste(now time.Time) float64 {
+	waited := now.Sub(a.since)
+	if a.shed || a.blocked == 0 && a.paused == nil || waited < stallTime {
+		return 0
+	}
+	return float64(a.held) * waited.Seconds()
+}
+
+// shedIfStalled asks the kernel too, since on a busy node it may be the node that is late.
+func (a *account) shedIfStalled(now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.waste(now) > 0 && (a.paused != nil || !a.ready(a.blocked)) {
+		if a.setShed(true); a.paused != nil {
+			a.paused.Reset(0)
+		}
+		a.blocked = 0
+		a.SetDeadline(now)
+	}
+}
+
+// setShed takes the account out of the budget or puts it back, with mu held.
+func (a *account) setShed(shed bool) {
+	if shed == a.shed {
+		return
+	}
+	sign := int64(1)
+	if a.shed = shed; shed {
+		sign = -1
+	}
+	a.budget.held.Add(sign * a.held)
+	a.budget.connections.Add(sign)
+	a.owner.add(sign*a.held, sign)
+}
+
+func (a *account) wasShed() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.shed
+}
+
+// hold sets what the connection's request holds, and reports whether it may go on.
+func (a *account) hold(bytes int64) bool {
+	a.mu.Lock()
+	if a.shed {
+		a.mu.Unlock()
+		return false
+	}
+	more := a.fixed + bytes - a.held
+	a.held += more
+	a.owner.add(more, 0)
+	if a.credit > 0 { // it will not be shed, so it gets none of the overdraft
+		bytes = max(bytes, smallRequest+1)
+	}
+	a.mu.Unlock()
+	b := a.budget
+	b.add(more)
+	short := b.held.Load() > b.limit.Load() || bytes > smallRequest && b.tight()
+	return b.admits(bytes) && !(short && a.ofHog())
+}

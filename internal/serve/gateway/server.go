@@ -1,0 +1,276 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/sys/panics"
+	"github.com/forktree/forktree/internal/sys/rawio"
+)
+
+const (
+	readTimeout  = 10 * time.Second // for a whole request, and for a new connection's first byte
+	writeTimeout = 30 * time.Second // how far a reader may fall behind steadyRate
+	idleTimeout  = 10 * time.Minute // load balancers keep connections for a spike
+
+	// drainGrace lets a request that is already on its way reach a stopping node.
+	drainGrace = 100 * time.Millisecond
+	// lingerTime is how long what a refused client still sends is thrown away.
+	// Closing on unread bytes would reset the connection, and lose the answer.
+	lingerTime = 500 * time.Millisecond
+	// maxUnsent is how much of an answer may wait in the kernel, outside the budget.
+	maxUnsent = 64 << 10
+)
+
+// A Handler answers a request. If it does not, the client is hung up on.
+type Handler func(*Exchange)
+
+// A Server speaks HTTP/1 to clients, with one goroutine for each connection.
+//
+// The parser is fasthttp's. Its server is not used, because that reads a body
+// before the handler can refuse it. The reasons are in
+// journal/request-path.md.
+type Server struct {
+	listener net.Listener
+	handler  Handler
+	tls      *tls.Config // nil for plain HTTP
+	proxies  Proxies
+	log      *slog.Logger
+	hangUps  *hangUpPoller
+	budget   *Budget
+	draining atomic.Bool
+	serving  sync.WaitGroup
+
+	mu      sync.Mutex // guards clients, and orders additions to serving before Drain's wait
+	clients map[*client]struct{}
+}
+
+// NewServer takes over a TCP listener.
+func NewServer(listener net.Listener, handler Handler, budget *Budget, log *slog.Logger) (*Server, error) {
+	hangUps, err := newHangUpPoller()
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return &Server{listener: listener, handler: handler, budget: budget, log: log, hangUps: hangUps, clients: map[*client]struct{}{}}, nil
+}
+
+// Serve accepts clients until Drain or Close.
+func (s *Server) Serve() {
+	var warnAt time.Time
+	for {
+		conn, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			if now := time.Now(); now.After(warnAt) {
+				s.log.Warn("the gateway cannot accept a connection", "err", err)
+				warnAt = now.Add(time.Second)
+			}
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+				s.budget.freeDescriptors()
+			}
+			time.Sleep(shedPause)
+			continue
+		}
+		for !s.budget.admitsConnection() && !s.draining.Load() {
+			time.Sleep(shedPause)
+		}
+		if s.budget.strained() {
+			if s.budget.isHog(s.ownerOf(addressOf(conn.RemoteAddr())), 0) { // to wait for it would keep the others waiting too
+				conn.Close()
+				continue
+			}
+			time.Sleep(shedPause)
+		}
+		c := s.newClient(conn.(*net.TCPConn))
+		s.mu.Lock()
+		if s.draining.Load() {
+			c.close()
+		} else {
+			s.clients[c] = struct{}{}
+			s.serving.Go(c.serve)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// Drain takes no more connections, and waits for the requests in progress.
+func (s *Server) Drain(ctx context.Context) {
+	s.emptyBacklog(ctx)
+	s.stop((*client).cutIdleShort)
+	drained := make(chan struct{})
+	go func() {
+		s.serving.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+	case <-ctx.Done():
+	}
+}
+
+// Close hangs up on everyone.
+func (s *Server) Close() {
+	s.stop(func(c *client) {
+		c.conn.Close()
+		c.hangUp.cancel()
+	})
+	s.hangUps.close()
+}
+
+func (s *Server) stop(each func(*client)) {
+	s.listener.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.draining.Store(true)
+	for c := range s.clients {
+		each(c)
+	}
+}
+
+// A client is one connection. Between requests it holds no buffer.
+type client struct {
+	connection
+	server  *Server
+	socket  *net.TCPConn
+	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
+
+	mu   sync.Mutex // guards idle, and the deadline that goes with it
+	idle bool
+}
+
+func (s *Server) newClient(socket *net.TCPConn) *client {
+	if raw, err := socket.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
+	}
+	fixed := int64(connectionBytes)
+	if s.tls != nil {
+		fixed += tlsBytes
+	}
+	account := s.budget.open(rawio.Wrap(socket), readiness(socket), fixed)
+	c := &client{server: s, socket: socket, connection: connection{
+		conn: account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining,
+	}}
+	if s.proxies.Header == ProxyProtocol && s.proxies.include(c.peer.ip) {
+		c.proxied = &proxiedStream{stream: account}
+		c.conn = c.proxied
+	}
+	c.conn = s.streamOf(c.conn, account)
+	c.hangUp, c.owner = newHangUp(c.conn), s.ownerOf(c.peer)
+	account.assign(c.owner)
+	return c
+}
+
+// ownerOf returns the share that a connection counts against, or nil.
+func (s *Server) ownerOf(peer address) *share {
+	if s.proxies.include(peer.ip) {
+		return nil
+	}
+	return s.budget.shareOf(clientBy(nil, peer.ip))
+}
+
+func (c *client) close() {
+	c.conn.Close()
+	c.server.budget.close(c.account)
+}
+
+func (c *client) serve() {
+	defer func() {
+		if bug := recover(); bug != nil {
+			panics.Report(c.server.log, "a client's connection", bug)
+		}
+		c.close()
+		c.server.mu.Lock()
+		defer c.server.mu.Unlock()
+		delete(c.server.clients, c)
+	}()
+	id, err := c.server.hangUps.watch(c.socket, c.hangUp)
+	defer c.server.hangUps.forget(id)
+	if err != nil {
+		c.server.log.Warn("the gateway cannot watch a connection", "err", err)
+		return
+	}
+	for uses := 0; c.await(uses); uses++ {
+		if open, answered := c.serveArrived(); !open {
+			if answered && !c.account.wasShed() {
+				c.linger()
+			}
+			return
+		}
+	}
+}
+
+// await reports whether another request has begun to arrive.
+func (c *client) await(uses int) bool {
+	patience := readTimeout
+	if uses > 0 {
+		patience = idleTimeout
+	}
+	c.mu.Lock()
+	if c.idle = true; c.server.draining.Load() {
+		patience = drainGrace
+	}
+	c.account.await(patience, uses)
+	c.mu.Unlock()
+
+	var err error
+	if c.proxied != nil && uses == 0 {
+		err = c.proxied.readHeader(&c.connection)
+		c.owner = c.server.ownerOf(c.peer)
+		c.account.assign(c.owner)
+	}
+	if err == nil {
+		err = c.conn.Await()
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idle = false
+	return err == nil
+}
+
+func (c *client) cutIdleShort() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.idle {
+		c.account.awaitClient(drainGrace)
+	}
+}
+
+// serveArrived answers requests until none is buffered, and reports whether
+// the connection can carry more, and if not, whether it ended with an answer.
+func (c *client) serveArrived() (open, answered bool) {
+	x := newExchange(c.connection)
+	defer x.release()
+	for ; ; x.trim() {
+		if err := x.readHeader(); errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) {
+			return false, false
+		}
+		if c.server.handler(x); !x.answered {
+			c.socket.SetLinger(0) // or the kernel would keep what is unsent
+			return false, false
+		}
+		if x.last || !x.moreArrived() {
+			return !x.last, x.last
+		}
+	}
+}
+
+func (c *client) linger() {
+	c.account.awaitClient(lingerTime)
+	c.conn.CloseWrite()
+	c.account.hold(requestBytes) // io.Discard's buffer
+	io.Copy(io.Discard, c.conn)
+}

@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forktree/forktree/internal/peer/lobby"
+)
+
+// rereadEvery is how soon a renewed certificate comes into use.
+const rereadEvery = 5 * time.Second
+
+// Certificates are the gateway's, which follow their files.
+type Certificates struct {
+	certFiles, keyFiles []string
+	log                 *slog.Logger
+	current             atomic.Pointer[[]tls.Certificate]
+
+	reading sync.Mutex // guards readAt
+	readAt  time.Time
+}
+
+// LoadCertificates reads pairs of PEM files. A client gets the first
+// certificate that suits it, or else the first of all.
+func LoadCertificates(certFiles, keyFiles []string, log *slog.Logger) (*Certificates, error) {
+	if len(certFiles) == 0 || len(certFiles) != len(keyFiles) {
+		return nil, errors.New("give the gateway one key for each certificate, in the same order")
+	}
+	c := &Certificates{certFiles: certFiles, keyFiles: keyFiles, log: log}
+	if err := c.read(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// read takes every pair that is sound. A bad one keeps what it had.
+func (c *Certificates) read() (err error) {
+	c.readAt = time.Now()
+	pairs := make([]tls.Certificate, len(c.certFiles))
+	if old := c.current.Load(); old != nil {
+		copy(pairs, *old)
+	}
+	for i, file := range c.certFiles {
+		if pair, bad := tls.LoadX509KeyPair(file, c.keyFiles[i]); bad != nil {
+			err = errors.Join(err, fmt.Errorf("read the gateway's certificate %s and its key: %w", file, bad))
+		} else {
+			pairs[i] = pair
+		}
+	}
+	c.current.Store(&pairs)
+	return err
+}
+
+// pairs never waits for the disk: a reading that it starts is for later callers.
+func (c *Certificates) pairs() []tls.Certificate {
+	if c.reading.TryLock() {
+		if time.Since(c.readAt) < rereadEvery {
+			c.reading.Unlock()
+		} else {
+			go c.reread()
+		}
+	}
+	return *c.current.Load()
+}
+
+func (c *Certificates) reread() {
+	defer c.reading.Unlock()
+	if err := c.read(); err != nil {
+		c.log.Warn("the gateway keeps the certificate that it has for each bad pair", "err", err)
+	}
+}
+
+// Expiry is when the first of them runs out.
+func (c *Certificates) Expiry() (first time.Time) {
+	for _, pair := range c.pairs() {
+		if first.IsZero() || pair.Leaf.NotAfter.Before(first) {
+			first = pair.Leaf.NotAfter
+		}
+	}
+	return first
+}
+
+func (c *Certificates) choose(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	pairs := c.pairs()
+	for i := range pairs {
+		if hello.SupportsCertificate(&pairs[i]) == nil {
+			return &pairs[i], nil
+		}
+	}
+	return &pairs[0], nil
+}
+
+// UseTLS makes the server speak HTTPS alone. Call it before Serve.
+func (s *Server) UseTLS(c *Certificates) {
+	s.tls = &tls.Config{GetCertificate: c.choose, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+}
+
+// A stream is a client's connection, plain or not.
+type stream interface {
+	net.Conn
+	// Await waits until there is something to read.
+	Await() error
+	CloseWrite() error
+}
+
+func (s *Server) streamOf(raw stream, a *account) stream {
+	if s.tls == nil {
+		return raw
+	}
+	wire := &rationedStream{stream: raw, left: maxHandshakeBytes, payer: a}
+	return &secureStream{Conn: tls.Server(wire, s.tls), wire: wire}
+}
+
+const (
+	// maxHandshakeBytes is for all that a client sends, a second hello included.
+	// tlsBytes pays for the first usualHandshakeBytes, which hold a hello with post-quantum keys.
+	maxHandshakeBytes, usualHandshakeBytes = 16 << 10, 3 << 10
+	// maxRecordBytes is more than TLS must read to yield one byte, once it has shaken hands.
+	maxRecordBytes = 20 << 10
+)
+
+var errTooMuchTLS = errors.New("the client's TLS messages are longer than the node has room for")
+
+// A rationedStream lies beneath TLS, which would gather a message of up to 256 KiB at
+// any time, and keeps many times its size for a hello.
+type rationedStream struct {
+	stream
+	left  int
+	payer *account // nil after the handshake
+}
+
+func (r *rationedStream) Read(p []byte) (int, error) {
+	if r.left == 0 {
+		return 0, errTooMuchTLS
+	}
+	n, err := r.stream.Read(p[:min(len(p), r.left)])
+	r.left -= n
+	if unusual := maxHandshakeBytes - r.left - usualHandshakeBytes; r.payer != nil && unusual > 0 && !r.payer.hold(int64(unusual*lobby.Inflation)) {
+		return 0, errTooMuchTLS
+	}
+	return n, err
+}
+
+// A secureStream waits by reading one byte ahead, since the socket cannot tell
+// whether TLS has some in hand.
+type secureStream struct {
+	*tls.Conn
+	wire     *rationedStream
+	ahead    [1]byte
+	hasAhead bool
+}
+
+func (s *secureStream) Await() error {
+	if payer := s.wire.payer; payer != nil {
+		if err := s.Handshake(); err != nil {
+			return err
+		}
+		s.wire.payer = nil
+		payer.hold(0)
+	}
+	_, err := io.ReadFull(s, s.ahead[:])
+	s.hasAhead = err == nil
+	return err
+}
+
+func (s *secureStream) Read(p []byte) (int, error) {
+	if !s.hasAhead || len(p) == 0 {
+		s.wire.left = maxRecordBytes
+		return s.Conn.Read(p)
+	}
+	p[0], s.hasAhead = s.ahead[0], false
+	return 1, nil
+}
+
+// Close sends no alert, which could block. Every answer states its length.
+func (s *secureStream) Close() error { return s.NetConn().Close() }

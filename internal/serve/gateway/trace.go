@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/telemetry/tracing"
+)
+
+// Both ways to begin a span return nil for a request that is not traced.
+
+// traceClient puts the span's context in place of the caller's.
+func (f *Function) traceClient(x *Exchange) *tracing.Span {
+	tracer := f.gateway.options.Tracer
+	if tracer == nil {
+		return nil
+	}
+	span := tracer.Enter(x.request.Header.Peek(tracing.Header), f.spec.Load().Name)
+	if x.traceparent = ""; span != nil {
+		x.traceparent = span.Traceparent()
+	}
+	return span
+}
+
+func (g *Gateway) tracePeer(call handOver) *tracing.Span {
+	if g.options.Tracer == nil {
+		return nil
+	}
+	return g.options.Tracer.Continue(abi.RequestField(call.request, []byte(tracing.Header)), call.function)
+}
+
+func outcomeOf(requestID string, answer dispatch.Answer, trouble *problem) tracing.Outcome {
+	if trouble != nil {
+		return tracing.Outcome{RequestID: requestID, Status: trouble.status, Problem: trouble.code}
+	}
+	response, _ := abi.ParseResponse(answer.Response) // a bad one has no status
+	return tracing.Outcome{RequestID: requestID, Status: response.Status, Instance: answer.Instance, Snapshot: answer.Snapshot}
+}
