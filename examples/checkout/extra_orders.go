@@ -1,7 +1,7 @@
 //go:build orders
 
 // This tag adds a database, as a real checkout has. It is off so that benchmarks compare with earlier ones. Turn it on to
-// see what that costs: an on-sale lost 15 to 31%. See journal/scheduler.md in forktree's source.
+// see what that costs: an on-sale lost 15 to 31%. See journal/decisions/scheduler.md in forktree's source.
 
 package main
 

@@ -1,7 +1,7 @@
 //go:build ticker
 
 // This tag adds a reload in the background, as a real checkout has. It is off so that benchmarks compare with earlier
-// ones. Turn it on to see what that costs: an on-sale lost nothing. See journal/scheduler.md in forktree's source.
+// ones. Turn it on to see what that costs: an on-sale lost nothing. See journal/decisions/scheduler.md in forktree's source.
 
 package main
 

@@ -26,7 +26,7 @@ on SIGTERM, so a restart needs no drain beforehand.`,
 	within := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the node to be empty")
 	// Forcing lets maintenance go on when the checks would refuse it; it has no gain to measure. It is off because the
 	// node's stop may then halt etcd, or leave one stored copy. Use it in a cluster of two, or if that risk is accepted. See
-	// journal/bug-a6-retiring-loses-revisions.md.
+	// journal/bugs/bug-a6-retiring-loses-revisions.md.
 	force := cmd.Flags().Bool("force", false, "drain even a voter that etcd needs because another is down, or a node whose stored copies cannot move")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
@@ -77,7 +77,7 @@ It works while etcd is down.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	// Forcing stops a voter that etcd needs; it has no gain to measure. It is off because commands then fail until the
-	// voters are back. Use it to stop a whole cluster. See journal/restarts.md.
+	// voters are back. Use it to stop a whole cluster. See journal/decisions/restarts.md.
 	force := cmd.Flags().Bool("force", false, "stop even a voter that etcd cannot spare")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
@@ -104,7 +104,7 @@ instances, and the quota would then be exceeded.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	// This frees a dead node's rights though it was a revision's last holder; it has no gain to measure. It is off because
-	// that revision is then lost. Use it if the disk is gone for good. See journal/bug-a6-retiring-loses-revisions.md.
+	// that revision is then lost. Use it if the disk is gone for good. See journal/bugs/bug-a6-retiring-loses-revisions.md.
 	diskLost := cmd.Flags().Bool("disk-lost", false, "remove even the last holder of a kept revision, which is then lost")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {

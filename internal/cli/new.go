@@ -22,7 +22,7 @@ own copy of the SDK, in ` + scaffold.SDKDir + `, so it builds with no network.`,
 	}
 	name := cmd.Flags().String("name", "", "the function's name (default: the folder's)")
 	// This gives a project the SDK's fixes. It is off because it overwrites that project's copy. Use it after an upgrade.
-	// Nothing was measured; see journal/bug-g18-earlier-sdk.md.
+	// Nothing was measured; see journal/bugs/bug-g18-earlier-sdk.md.
 	update := cmd.Flags().Bool("update-sdk", false, "only replace an existing project's SDK with this program's")
 	cmd.MarkFlagsMutuallyExclusive("name", "update-sdk")
 	asJSON := jsonFlag(cmd)

@@ -36,16 +36,16 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.IntVar(&l.slots, "slots", depot.DefaultSlots, "most lazy links that a node has at once")
 	flags.IntVar(&l.waiting, "waiting", 2, "blank processes that a node keeps ready to become instances")
 	// A limit ends one instance before the machine runs short: under 512 MB, a request that had taken 1.9 GB gets 502. It is
-	// off because only the operator knows what the machine can spare. Set it in production. See journal/bounds.md.
+	// off because only the operator knows what the machine can spare. Set it in production. See journal/decisions/bounds.md.
 	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
 	flags.Int64Var(&l.standbyMB, "standby-mb", standby.DefaultMB, "most memory to keep filled with the images of functions that the node is not running")
 	// A reserve spares the copies made ahead of demand; what that saves was not measured. It is off because a spike must
 	// then copy first: on 32 machines a burst lost 22 to 26% with the image evicted, and nothing with standby. Use it where
-	// idle nodes must not fetch images, or to measure that case. See journal/standby.md and journal/touched-memory.md.
+	// idle nodes must not fetch images, or to measure that case. See journal/decisions/standby.md and journal/decisions/touched-memory.md.
 	flags.Int64Var(&l.reserveMB, "reserve-mb", -1, "in place of --standby-mb: copy no image ahead of demand, and keep this much memory touched for the next; 0 keeps none")
 	flags.Lookup("reserve-mb").DefValue = "0" // so that the help shows no default
 	// This stands in for a slower fabric. It is off because it only delays lazy clones, and has no gain to measure. Use it
-	// in experiments. It has no journal page; journal/fork-mode.md has what a lazy link is worth.
+	// in experiments. It has no journal page; journal/decisions/fork-mode.md has what a lazy link is worth.
 	flags.DurationVar(&l.lazyLatency, "lazy-latency", 0, "modelled latency to add to each fetch on a lazy link")
 	flags.TextVar(&l.logLevel, "log-level", slog.LevelInfo, "the least `level` that a node logs: debug, info, warn or error")
 	return flags
@@ -150,7 +150,7 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Dir, "data", "", "its private folder (default: "+homeEnv+"/nodes/NAME)")
 	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds the join token")
 	// This keeps stored snapshots readable under a new join token; it has no gain to measure. It is off because an old token
-	// should open nothing. Give it only while the token is being changed. See journal/server-secrets.md.
+	// should open nothing. Give it only while the token is being changed. See journal/decisions/server-secrets.md.
 	flags.StringVar(&o.formerTokenFile, "former-token-file", "", "file that holds the join token before this one, for the snapshots that were stored under it")
 
 	flags.StringVar(&c.GatewayListen, "gateway-listen", ":7700", "address for functions' requests")
@@ -165,16 +165,16 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.External.CertFile, "etcd-cert", "", "client certificate for the external etcd")
 	flags.StringVar(&c.External.KeyFile, "etcd-key", "", "its key")
 	// This lets a cluster of several machines do with one voter; it has no gain to measure. It is off because such a voter,
-	// put back on an old disk, can serve withdrawn releases. Use it for trials. See journal/bug-j101-lone-voter-wholly-old.md.
+	// put back on an old disk, can serve withdrawn releases. Use it for trials. See journal/bugs/bug-j101-lone-voter-wholly-old.md.
 	flags.BoolVar(&c.AcceptLoneVoter, "accept-lone-voter", false,
 		"join a cluster whose only voter is on another machine, although an old copy of that one's disk could undo confirmed commands")
 	// This brings etcd back when its voters cannot recover by themselves; the time saved was not measured. It is off because
 	// it may lose confirmed writes. Use it once a voter or two disks are gone for good, and the missing voters are known to
-	// be stopped. See journal/etcd-recovery.md.
+	// be stopped. See journal/decisions/etcd-recovery.md.
 	flags.BoolVar(&c.Recover, "recover-catalog", false, "for one start, revive etcd without the voters that are lost; confirmed writes may be lost too")
 	// This lets nodes follow a catalog that has lost commands; it has no gain to measure. It is off because nodes that took
 	// an empty catalog once deleted every snapshot. Use it after restoring etcd, or starting it afresh, on purpose. See
-	// journal/bug-c12-another-catalog.md.
+	// journal/bugs/bug-c12-another-catalog.md.
 	flags.StringVar(&c.AcceptLoss, "accept-catalog-loss", "", "have all nodes follow a catalog that is empty or older than they knew it; takes the `EPOCH` that a node's refusal names")
 
 	flags.AddFlagSet(productionFlags(c, &o.logFormat))
@@ -182,7 +182,7 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.Int("neighbours", 0, "")
 	_ = flags.MarkDeprecated("neighbours", "nodes now measure how fast they copy") // fails only for an unknown name
 	// The model gives nodes on one machine the delays and shared links of a network. It is off because it only slows a real
-	// one. `up` turns it on. journal/link-model.md has its cost.
+	// one. `up` turns it on. journal/decisions/link-model.md has its cost.
 	flags.StringVar(&o.linkModel, "link-model", "", "file of modelled links that the nodes on one machine share, as \"up\" makes")
 }
 

@@ -19,16 +19,16 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("production", pflag.ContinueOnError)
 	flags.SortFlags = false
 	// HTTPS protects buyers' traffic; its cost was not measured. It is off because it needs the operator's certificates.
-	// Turn it on unless a balancer ends TLS on a trusted network. See journal/bug-i7-one-bad-certificate-pair.md.
+	// Turn it on unless a balancer ends TLS on a trusted network. See journal/bugs/bug-i7-one-bad-certificate-pair.md.
 	flags.StringArrayVar(&c.GatewayCerts, "gateway-cert", nil, "PEM `file` of a certificate chain, which makes the gateway speak HTTPS; may be repeated")
 	flags.StringArrayVar(&c.GatewayKeys, "gateway-key", nil, "`file` of its key; renewing the two needs no restart")
 	// With a host name or a domain a function gets its paths unchanged, so its links work. That was not measured apart;
-	// journal/draining.md has the cost. Both are off because the names are the operator's. Set one to serve browsers.
+	// journal/decisions/draining.md has the cost. Both are off because the names are the operator's. Set one to serve browsers.
 	flags.StringToStringVar(&c.Hosts.Functions, "host", nil, "serve a function at a host name, as `HOST=FUNCTION`; may be repeated")
 	flags.StringVar(&c.Hosts.Domain, "domain", "", "serve every function at its own name under this domain")
 	// This lets admission tell a balancer's buyers from its bots; its own gain was not measured. A flood cost 28 to 98% of
 	// buyers with no fair admission, and under 1% with it, also behind a balancer; runs on starved nodes lost up to 36%.
-	// It is off because anyone in that network can claim any address. Name every balancer. See journal/fair-admission.md.
+	// It is off because anyone in that network can claim any address. Name every balancer. See journal/decisions/fair-admission.md.
 	flags.Func("trusted-proxy", "`network` of load balancers that are believed about their clients, as in 10.0.0.0/24; may be repeated", func(text string) error {
 		network, err := netip.ParsePrefix(text)
 		c.TrustedProxies.Networks = append(c.TrustedProxies.Networks, network)
@@ -36,7 +36,7 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	})
 	flags.StringVar(&c.TrustedProxies.Header, "proxy-header", gateway.XForwardedFor, "where they name the client: x-forwarded-for, forwarded or proxy-protocol")
 	// This tells apart buyers who share an address; the gain was not measured. It is off because a bot can change the header
-	// with each request. Use it if the proxy sets or verifies one. journal/fair-admission.md has what such buyers lose.
+	// with each request. Use it if the proxy sets or verifies one. journal/decisions/fair-admission.md has what such buyers lose.
 	flags.StringVar(&c.ClientHeader, "client-header", "", "tell clients apart by this `header` and not by their addresses; the proxy in front must vouch for it")
 	flags.Int64Var(&c.ClientMemoryMB, "client-memory-mb", gateway.DefaultMemory>>20, "memory for clients' connections, requests and answers; beyond it the stalled are dropped")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
@@ -45,17 +45,17 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	// (one run). With it nothing was, from 10 s on, in 9 runs of 14; the others lost up to 56%, on a busy machine. It is off
 	// because only the operator can supply a command that is sure, and a wrong one breaks the quota. It can also power off a
 	// node that only buyers still reach. Turn it on where sales run at a full quota and machines can be powered off
-	// remotely. See journal/fencing.md and journal/bug-j7-a-node-that-only-buyers-reach.md.
+	// remotely. See journal/decisions/fencing.md and journal/bugs/bug-j7-a-node-that-only-buyers-reach.md.
 	flags.StringVar(&c.FenceCommands.PowerOff, "fence-command", "", "`program` that is given a dead node's name, site and host, and succeeds once that machine is off; its quota is then used again")
 	// This frees the share of a whole dead site too; that gain was not measured. It is off for want of such a command. Give
-	// it if a machine's power can be read from outside its site. See journal/fencing.md.
+	// it if a machine's power can be read from outside its site. See journal/decisions/fencing.md.
 	flags.StringVar(&c.FenceCommands.Confirm, "fence-confirm-command", "", "the same for a `program` that stops nothing, and so may also be run when a whole site is silent")
 	flags.DurationVar(&c.FenceAfter, "fence-after", fencing.DefaultPatience, "how long a node must have been silent before either is run")
 	// This spares Prometheus the API token. It is off because the port shows names and counts to anyone. Use it on a private
-	// network. The gain was not measured; journal/draining.md has the cost of metrics.
+	// network. The gain was not measured; journal/decisions/draining.md has the cost of metrics.
 	flags.StringVar(&c.MetricsListen, "metrics-listen", "", "address for Prometheus to scrape without a token")
 	// Traces show where a request spent its time. They are off because they need a collector. Turn them on if there is one.
-	// Their cost was measured only while off, and was within the noise. See journal/draining.md.
+	// Their cost was measured only while off, and was within the noise. See journal/decisions/draining.md.
 	flags.StringVar(&c.Tracing.Endpoint, "otlp-endpoint", "", "send traces to this OpenTelemetry collector's gRPC port, as in http://collector:4317")
 	flags.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share to trace of requests that bring no traceparent")
 	flags.StringVar(logFormat, "log-format", "text", "text or json")

@@ -183,7 +183,7 @@ func deleteSecretCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	// Forcing deletes a secret without a deploy first. It is off because functions that use the secret then fail to read it.
-	// Use it for one that has leaked. Nothing was measured; journal/secrets.md says how functions read them.
+	// Use it for one that has leaked. Nothing was measured; journal/decisions/secrets.md says how functions read them.
 	force := cmd.Flags().Bool("force", false, "delete it even if a function uses it")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {

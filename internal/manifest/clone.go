@@ -28,7 +28,7 @@ const Never time.Duration = 0
 type Cloning struct {
 	// Clones start in milliseconds and share their heap, where replicas take a whole start and their own memory. It is
 	// off because only the author knows what must be unique or fresh. Turn it on, by docs/cloning.md, for a function
-	// that meets spikes. See journal/replicas-by-default.md.
+	// that meets spikes. See journal/decisions/replicas-by-default.md.
 	Mode CloneMode `json:"mode,omitempty"`
 	// WarmupHosts are the hosts and databases that start-up may call.
 	WarmupHosts []string `json:"warmup_hosts,omitempty"`

@@ -40,13 +40,13 @@ type Function struct {
 	Clone Cloning `json:"clone"`
 	Start Start   `json:"start,omitzero"`
 
-	// With a name a function's links work in a browser. That was not measured apart; journal/draining.md has the cost.
+	// With a name a function's links work in a browser. That was not measured apart; journal/decisions/draining.md has the cost.
 	// There is none by default because the names are the author's. List one to serve browsers.
 	Hosts []string `json:"hosts,omitempty"` // names at which it is served, with its paths unchanged
 
 	// A limit holds one client back even with no overload; the gain was not measured. It is off because buyers may share an
 	// address, and overload is shared fairly without it. Set it if one client's rate does harm by itself. See
-	// journal/fair-admission.md.
+	// journal/decisions/fair-admission.md.
 	RateLimit int `json:"rate_limit,omitempty"` // requests a second from one client at one node; 0 is no limit
 
 	Quota int `json:"quota"` // most instances in the whole fleet
@@ -56,7 +56,7 @@ type Function struct {
 
 	// With this a spike's first forks have a parent nearby; the gain was not measured. It is off because it holds memory
 	// outside the standby limit, and standby copies usually do the same. Turn it on for unannounced sales where those may be
-	// evicted. It has no journal page; journal/standby.md has what an evicted image costs.
+	// evicted. It has no journal page; journal/decisions/standby.md has what an evicted image costs.
 	EverySite bool `json:"every_site,omitempty"` // keep the image in every site, traffic or not
 
 	Deadline      time.Duration `json:"deadline"` // what admission aims at
@@ -66,14 +66,14 @@ type Function struct {
 	Grace         time.Duration `json:"grace"` // how long an ending instance may finish its work
 
 	// With this a buyer whose instance dies gets an answer and not a 502; the gain was not measured. It is off because a
-	// second run could charge twice. Turn it on if every handler is safe to repeat. See journal/bug-a3-request-ran-twice.md.
+	// second run could charge twice. Turn it on if every handler is safe to repeat. See journal/bugs/bug-a3-request-ran-twice.md.
 	Idempotent bool     `json:"idempotent,omitempty"` // a request that may have started can be run again
 	AllowHosts []string `json:"allow_hosts,omitempty"`
 
 	// Each entry in the next four lists lets through a deploy that a check refuses; there is no gain to measure. They are
 	// empty because a wrong entry lets clones repeat a job or an id. Add one when a refusal names it and repeating is
-	// harmless. See, in their order, journal/bug-f6-job-of-the-parent.md, journal/repeating-ids.md,
-	// journal/bug-f16-common-generators.md and journal/bug-g7-time-of-day.md.
+	// harmless. See, in their order, journal/bugs/bug-f6-job-of-the-parent.md, journal/decisions/repeating-ids.md,
+	// journal/bugs/bug-f16-common-generators.md and journal/bugs/bug-g7-time-of-day.md.
 	BackgroundHosts []string `json:"background_hosts,omitempty"` // hosts and databases that every clone may call with no request open
 	RepeatingIDs    []string `json:"repeating_ids,omitempty"`    // headers, cookies and fields whose values may repeat across clones
 

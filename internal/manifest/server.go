@@ -23,11 +23,11 @@ type Server struct {
 
 	// ScratchVolumes are the image's Volumes whose contents may be lost. Clones can write in no other.
 	// Listing one lets a server write there; there is no gain to measure. None is listed because the data ends with the
-	// clone. List those that hold only caches. See journal/bug-f23-volumes.md.
+	// clone. List those that hold only caches. See journal/bugs/bug-f23-volumes.md.
 	ScratchVolumes []string `json:"scratch_volumes,omitempty"`
 	// InsecureRegistries are the hosts that the image may be pulled from over plain HTTP, beside loopback.
 	// Listing one allows a registry with no TLS; there is no gain to measure. None is listed because the login goes in the
-	// clear. List one only on a trusted network. See journal/bug-h7-registry-over-http.md.
+	// clear. List one only on a trusted network. See journal/bugs/bug-h7-registry-over-http.md.
 	InsecureRegistries []string `json:"insecure_registries,omitempty"`
 
 	Build      string   `json:"build,omitempty"` // a shell command that the client runs in a copy of the folder
@@ -47,20 +47,20 @@ type Server struct {
 	// ConnectionLimits bounds the connections that the whole fleet has open to each
 	// host. Its keys are spelt as in allow_hosts.
 	// A limit keeps a spike from using up a database's connections; the gain was not measured. There is none by default
-	// because only the author knows what a host allows. Set one for each such host. See journal/connection-limits.md.
+	// because only the author knows what a host allows. Set one for each such host. See journal/decisions/connection-limits.md.
 	ConnectionLimits map[string]int `json:"connection_limits,omitempty"`
 
 	// These are spelt as in allow_hosts, and excuse what a deploy cannot check.
 	// An entry lets through a deploy that is otherwise refused; there is no gain to measure. They are empty because a wrong
 	// one lets clones serve old data or use a dead connection. Add a host when a refusal names it and the words beside the
-	// list are true of it. See journal/bug-f18-reload-under-tls.md and journal/bug-f21-dead-pooled-connections.md.
+	// list are true of it. See journal/bugs/bug-f18-reload-under-tls.md and journal/bugs/bug-f21-dead-pooled-connections.md.
 	StaleHosts         []string `json:"stale_hosts,omitempty"`         // whose data a new clone may have as it was at the deploy
 	CheckedConnections []string `json:"checked_connections,omitempty"` // whose connections the server checks before it uses them
 
 	// CopyMemory gives each clone a copy of the heap. Otherwise clones map it from the node's image, copy-on-write.
 	// With copies, 5 of the memory fuzzer's 60 clones were killed, against 19. It is off because each clone then needs
 	// memory for all that it copies: a Java checkout's had 402 MB of its own. Turn it on, with `share_memory: false`, for a
-	// server that frees memory as it forks. See journal/workarounds.md and journal/fast-clones.md.
+	// server that frees memory as it forks. See journal/measurements/workarounds.md and journal/decisions/fast-clones.md.
 	CopyMemory bool `json:"copy_memory,omitempty"`
 
 	Concurrency    int `json:"concurrency,omitempty"`     // requests that an instance takes at once; 0 means 1

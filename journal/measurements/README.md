@@ -3,11 +3,28 @@
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
 - [c10dbb62](c10dbb62.md): the on-sale and the burst at 0.2.0
-- [cost-of-fixes](../cost-of-fixes.md): 0.2 before and after its bugs were fixed
+- [cost-of-fixes](cost-of-fixes.md): 0.2 before and after its bugs were fixed
 - [performance-0.1-and-0.2](performance-0.1-and-0.2.md): every policy and target of 0.1, the simulator, and 32 machines with standby
 - [performance-fleet](performance-fleet.md): 0.1 on up to 320 machines
 - [performance-first-fleets](performance-first-fleets.md): the fleets before those
 - [reports/fleet](reports/fleet/): the reports of the runs on many machines, and the simulator's costs for them
+
+## Checks and other runs
+
+- [real-machines](real-machines.md): what broke at each size of fleet
+- [two-cores](two-cores.md): the README on a small machine
+- [hunt-servers-java-ruby](hunt-servers-java-ruby.md): servers in Java, Ruby, PHP, Perl and Go, as replicas and as clones
+- [changes-in-0.2](changes-in-0.2.md): the full changelog of that release
+- [promise-checks](promise-checks.md): every run of an outside checker
+- [changed-tests-0.3](changed-tests-0.3.md): a second reading of the tests that changed for 0.3
+- [checks-of-the-0.3-fixes](checks-of-the-0.3-fixes.md): attempts to break each fix on running nodes
+- [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
+- [hunt-node-and-python-servers](hunt-node-and-python-servers.md): ordinary servers with TLS to their databases, run both ways
+- [hunt-faults](hunt-faults.md): lost power, disks that hang, logs that nobody reads, and commands that race
+- [hunt-code](hunt-code.md): the platform's changed code read afresh, and operators' ordinary actions
+- [workarounds](workarounds.md): the advice of 0.2's known issues, tried. **Superseded**, since most of those are closed
+- [faults](faults.md): the fault tests, and the bugs that they found
+- [baseline](baseline.md): the untuned version that later ones are measured against
 
 ## forktree beside its peers
 

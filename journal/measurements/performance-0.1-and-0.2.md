@@ -2,7 +2,7 @@
 
 ## With standby, as shipped
 
-Idle nodes hold images, so a spike needs no copy. The median (worst) of five seeds; [standby.md](../standby.md) has every run.
+Idle nodes hold images, so a spike needs no copy. The median (worst) of five seeds; [standby.md](../decisions/standby.md) has every run.
 
 | Scenario | Test bed | Target | Result | |
 |---|---|---|---|---|
@@ -13,11 +13,11 @@ Idle nodes hold images, so a spike needs no copy. The median (worst) of five see
 | `release-32` | 32 machines, three runs | none lost; p99 within 1.5 times that without a release | 0 (0); 17.6 ms (20.1) against 14.5 | met |
 | `five-sales-16` | one machine, three runs on a busy host | every function under 0.1% lost | the worst function 12% (21); with pushed stripes, on a quieter one, 6.8% (9.5) | **missed** |
 | `onsale-16`, Node.js from an image | the same | under 0.1% lost; cost at most 1.6 | 29 and 35%, and 43% in an invalid run; cost 2.7 to 3.3 | **missed** |
-| `onsale-16`, writing each order to PostgreSQL | one machine, six runs | under 0.1% lost | 20% (22), [at its quota](../scheduler.md#what-it-costs) | **missed** |
+| `onsale-16`, writing each order to PostgreSQL | one machine, six runs | under 0.1% lost | 20% (22), [at its quota](../decisions/scheduler.md#what-it-costs) | **missed** |
 
 ## With the image evicted
 
-One or two runs each, on two sets of 32 machines, so trust only large differences. The slower set's floor was 1.85 s. [pulling.md](../pulling.md) has every run and the causes.
+One or two runs each, on two sets of 32 machines, so trust only large differences. The slower set's floor was 1.85 s. [pulling.md](../decisions/pulling.md) has every run and the causes.
 
 | Scenario | Target | Faster set | Slower set | 0.1, slower set | |
 |---|---|---|---|---|---|
@@ -41,7 +41,7 @@ Figures are the **median (worst)** of three seeds with real processes, or five s
 tables broke a promise or gave a wrong answer. Invalid runs are listed under [Misses](#misses-and-worse-runs).
 
 Real runs of `onsale-16`, `burst-16` and `orphans-16` are of c3e44c8. The other real runs are of ce34ebd, which differs in
-[how many nodes on shared cores may be doors](../waves.md). Simulations and single benchmarks are of 81c0d2c.
+[how many nodes on shared cores may be doors](../decisions/waves.md). Simulations and single benchmarks are of 81c0d2c.
 
 - **Real:** real processes on modelled links, on a 32-vCPU AMD EPYC virtual machine running nothing else, on a host with
   other tenants. All nodes and the load generator share those cores.
@@ -75,7 +75,7 @@ Real runs of `onsale-16`, `burst-16` and `orphans-16` are of c3e44c8. The other 
 
 Cost is instance-seconds over the seconds of useful work. Capacity is the time until 99% of requests are good for a
 second. An idle node of 0.1 also held 1,086 MB of blank memory for the checkout
-([touched-memory.md](../touched-memory.md)).
+([touched-memory.md](../decisions/touched-memory.md)).
 
 ![Simulated onsale-800: cold starts lose 16%, forks none](simulated-onsale-800.svg)
 
@@ -111,14 +111,14 @@ Simulated cells are seed 1. A dash was not run. The two plots on this page are o
 ![Simulated burst-800: doubling loses 45%, the fork tree 7%](simulated-burst-800.svg)
 
 - **Heat shows no gain over `random`** in these runs, and **choosing the mode shows none over `full-only`**. Both gain
-  only in simulated runs of other scenarios: see [prediction.md](../prediction.md) and [fork-mode.md](../fork-mode.md).
+  only in simulated runs of other scenarios: see [prediction.md](../decisions/prediction.md) and [fork-mode.md](../decisions/fork-mode.md).
 - The real rivals are best set against the 18c427b row, whose doors they had. The first row is from a noisier host.
-- At 16 nodes on one machine, once copies [take turns](../waves.md), the shape of the tree matters little. It pays off at scale.
+- At 16 nodes on one machine, once copies [take turns](../decisions/waves.md), the shape of the tree matters little. It pays off at scale.
 - An on-sale's ramp is slow enough for any way of copying. What counts there is forking, and deciding early.
 
 ## Against the baseline
 
-The [baseline](../baseline.md), c0914b6, ran in turn with c3e44c8 on the same machine. All twelve runs were valid.
+The [baseline](baseline.md), c0914b6, ran in turn with c3e44c8 on the same machine. All twelve runs were valid.
 
 | | c0914b6 | c3e44c8 | Gain |
 |---|---|---|---|
@@ -134,12 +134,12 @@ The [baseline](../baseline.md), c0914b6, ran in turn with c3e44c8 on the same ma
 That host was busy. On a quieter one, over five seeds, the baseline lost 0.64% (1.40) and 12.5% (14.2), and 18c427b none and 5.2% (5.5).
 
 `cold` shares our scaling decisions, and went from 12.2% lost to 16.1% between the two. Its loss depends mostly on how many
-instances it starts by accident before the spike: see [rivals.md](../rivals.md).
+instances it starts by accident before the spike: see [rivals.md](../decisions/rivals.md).
 
 ## Other workloads, with real processes
 
 The simulator loses next to nothing on these six of `scenarios/varied`. Sixteen or more nodes that share one machine do worse, and
-did far worse before [holders were handed their next request early](../next-request.md) and copies took turns. The columns are from different
+did far worse before [holders were handed their next request early](../decisions/next-request.md) and copies took turns. The columns are from different
 machines of one kind and different seeds, so only large differences count.
 
 | Checkouts lost, %, every valid run | 5811d12 or d43d78f | 5c8ecd2 | ce34ebd |
@@ -174,7 +174,7 @@ The target is time to capacity within 20%. The costs were calibrated on the mach
 | `burst-16` | 2.1, 1.4, 1.3 | 2.9, 1.8, 2.1 | 8.5, 5.1, 4.9 | 12.0, 8.5, 8.9 | 29 to 62% over: **missed** |
 | `burst-32-one-machine` | invalid, 3.0, 2.4 | 4.3, 3.2, 2.8 | invalid, 9.5, 8.7 | 16.7, 12.7, 10.8 | 7 and 17% over: met |
 
-It is now too gloomy on shared cores. It has no early hand-over of requests. See [simulator.md](../simulator.md).
+It is now too gloomy on shared cores. It has no early hand-over of requests. See [simulator.md](../decisions/simulator.md).
 
 Seed 1 of each of the 14 `scenarios/varied`, simulated: nine lost 0.000%, `slow-links-16` 0.006%, `two-waves-800` 0.22%,
 `many-sites-160` 17.6% (a burst; capacity in 1.0 s), `stalls-100` 33% (slow links and stalling nodes; capacity in 6.1 s) and
@@ -184,9 +184,9 @@ Seed 1 of each of the 14 `scenarios/varied`, simulated: nine lost 0.000%, `slow-
 ## Misses and worse runs
 
 - Bots on a path of 1 s cost buyers up to 3% of half a minute, nearly all in the first second, where nodes have two to four instances. Floods and a path of 200 ms cost
-  under 1%, unless the nodes are starved of CPU: see [fair-admission.md](../fair-admission.md#results).
-- On 320 real machines the burst took 7 s: see [real-machines.md](../real-machines.md#a-second-320). Simulated on their costs it could stall
-  for good, which is [mended](../swamped-holders.md).
+  under 1%, unless the nodes are starved of CPU: see [fair-admission.md](../decisions/fair-admission.md#results).
+- On 320 real machines the burst took 7 s: see [real-machines.md](real-machines.md#a-second-320). Simulated on their costs it could stall
+  for good, which is [mended](../decisions/swamped-holders.md).
 - One real `burst-32-one-machine` was invalid, as the first on a stalling host. It lost 30%.
 - `orphans-16` loses 10.8% (12.4). Turns cost it about a point. In one run of three its scale-out took 4.1 s, and its p99.9 was 2.9 s.
 - `faults-800` seed 1 is invalid: there is no etcd leader to kill when that fault fires.
@@ -232,7 +232,7 @@ Add `--policy NAME` for a rival. Each `report.html` has its run's plots.
 A checkout is lost if it has no correct answer within 250 ms. In brackets is the worst of three real runs, or five simulated.
 
 **The on-sale is absorbed with Go functions, and not yet with ordinary servers.** With 16 nodes on one quiet 32-core machine, it lost nothing with the Go checkout,
-but 31% (48%) with the one in Node.js and 54% (71%) with the one in Java. [Those runs](../cost-of-fixes.md) are the latest: Go's is of the last code but for three small fixes, and the servers' are from before the last fixes. All figures below are older, and of Go functions.
+but 31% (48%) with the one in Node.js and 54% (71%) with the one in Java. [Those runs](cost-of-fixes.md) are the latest: Go's is of the last code but for three small fixes, and the servers' are from before the last fixes. All figures below are older, and of Go functions.
 
 As shipped, idle nodes hold the image. On 32 rented machines the on-sale and the burst then **lost nothing** in five runs each, with a p99 of
 about 17 and 22 ms. Five functions that go on sale together, with room for one image a node, still lose 12% for the worst of them on a busy machine (21% in the worst run), and a checkout
@@ -256,4 +256,4 @@ Slow machines show the limit of the idea: where a copy took over 2 s, an earlier
 are given their images free. It has not run on more than 320 machines: we asked for 800 three times, and could not get them.
 The simulator's small losses are off by about a point either way.
 This page and
-[performance-fleet.md](performance-fleet.md) have every policy, the worse runs and the misses. All were measured before [the latest fixes](../cost-of-fixes.md).
+[performance-fleet.md](performance-fleet.md) have every policy, the worse runs and the misses. All were measured before [the latest fixes](cost-of-fixes.md).

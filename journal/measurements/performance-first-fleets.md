@@ -10,7 +10,7 @@ figures, and describes the machines.
 Three more fleets, laid out like the 40 and the 100 [below](#the-machines). Two commits took turns on the same machines, with one seed
 for each pair. All 33 runs were valid and kept every promise. Their reports are `SCENARIO-COMMIT-SEED.json` in [reports/fleet/](reports/fleet/).
 
-- 5811d12 came before [the early hand-over of the next request](../next-request.md), bulk streams that give way, and small pages.
+- 5811d12 came before [the early hand-over of the next request](../decisions/next-request.md), bulk streams that give way, and small pages.
 - a8c164c has all of those, and a lazy scout. 5c8ecd2 no longer has the scout, and ran on 40 machines only.
 - a36450d is the commit that had lost 0.12% on the second 100.
 
@@ -118,7 +118,7 @@ overdue. Such a run is now invalid. That machine had 0.14% of the traffic, so we
 
 `onsale-100-cold-c` came before a fix (dc5cc7c) that took up to 1.1 points off `cold`'s loss in the simulator.
 
-The 40 machines' runs are in [the journal](../small-machines.md).
+The 40 machines' runs are in [the journal](../decisions/small-machines.md).
 
 ### The simulator
 
@@ -145,11 +145,11 @@ editing. Figures are the share lost and the time to capacity: the median of thre
 **Where little is lost it is too hopeful, by up to 1.2 points.** Such losses come from queues that just reach the deadline, and
 machines a tenth slower turned its 0.22% at 320 into 0.78%. Take a simulated loss under 1% to mean only "under about 2%".
 The first 100 and the 16 were probed before the probe measured processors, so they cannot be predicted in this way.
-[The journal](../simulator.md#rented-machines) has the corrections and the wrong guesses.
+[The journal](../decisions/simulator.md#rented-machines) has the corrections and the wrong guesses.
 
 ## The first 16 and 100
 
-These came before [the changes for small machines](../small-machines.md). The floors here were taken from one
+These came before [the changes for small machines](../decisions/small-machines.md). The floors here were taken from one
 connection, and so are too high: the product uses eight.
 
 ### Their machines
@@ -201,7 +201,7 @@ and a site cut off for 5 s. Capacity is "never" if no ten steps in a row were 99
 | onsale-half-100-full-only | 06e915f | 6.8% | never | 8 / 439 | 1.91 | 54% |
 | onsale-half-100-cold | 06e915f | 18.3% | 4.4 s | 4 / 210 | 4.06 | 33% |
 
-The first three came before a [fix to routing](../real-machines.md). The burst's request for 377 instances was ready after
+The first three came before a [fix to routing](real-machines.md). The burst's request for 377 instances was ready after
 7.6 and 7.7 s. In the outage the five dead nodes stranded 32 of the 500 rights, and the rest could not carry the peak.
 
 #### 16 machines

@@ -9,7 +9,7 @@ On 320 machines the on-sale lost 0.20 to 0.53%, and on 40 small ones 0.05 to 0.2
 
 ## The latest runs
 
-Two commits took turns on the same machines, with one seed for each pair. d2bdfe9 is the last without [surge copying](../surges.md);
+Two commits took turns on the same machines, with one seed for each pair. d2bdfe9 is the last without [surge copying](../decisions/surges.md);
 a58ccf8 added it, and 18c427b has three fixes more. The reports are `SCENARIO-COMMIT-SEED.json` in [reports/fleet/](reports/fleet/),
 the 320's without their trees.
 
@@ -52,7 +52,7 @@ and gave up 0.2 s later. The report counts 6,267 requests as broken promises; th
 | The simulator predicts the runs within 25% | met for the median on-sale, the outage and the burst; **missed** on the 40 |
 
 The first 320 took 3.6 and 5.4 s over the burst. Three runs cannot tell whether surge copying slows it; in the simulator it makes no
-steady difference. [The journal](../real-machines.md#a-second-320) has what we know.
+steady difference. [The journal](real-machines.md#a-second-320) has what we know.
 
 ## Loss of power
 

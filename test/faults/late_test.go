@@ -25,7 +25,7 @@ import (
 )
 
 // This shows that the tests can fail: with it a history was illegal after 186 calls. It is off because they then do. Use it
-// after changing them. See journal/commands.md.
+// after changing them. See journal/decisions/commands.md.
 var bareCopies = flag.Bool("bare-copies", false, "take from each late command what marks it as late; TestLateCommandUndoesNothing must then fail")
 
 // An operator gives commands for one function, and for a secret of the same name.

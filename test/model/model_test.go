@@ -17,7 +17,7 @@ import (
 )
 
 // The larger budgets reach more interleavings; how many was not recorded. They are off for their time and memory. Search
-// them after a change to the ledger. See journal/fencing.md.
+// them after a change to the ledger. See journal/decisions/fencing.md.
 var deep = flag.Bool("deep", false, "also search larger budgets, which takes minutes and several GB")
 
 // A budget is how much may happen in one run of the model.

@@ -20,7 +20,7 @@ import (
 
 const checkout = "checkout"
 
-// The defaults suit a busy machine. journal/draining.md has runs with others.
+// The defaults suit a busy machine. journal/decisions/draining.md has runs with others.
 var (
 	heapMB   = flag.Int("heap-mb", 8, "the checkout's heap")
 	deadline = flag.Duration("deadline", 5*time.Second, "the checkout's deadline")

@@ -16,7 +16,7 @@ const unitHashMB, unitFillMB = 5000, 2400
 
 // runCosts are the CPU times of a fleet run on a machine of speed 1. They were
 // regressed from the CPU seconds and the counters of rented machines, and not
-// from any loss; journal/simulator.md has the runs.
+// from any loss; journal/decisions/simulator.md has the runs.
 func runCosts() sim.Costs {
 	const us = time.Microsecond
 	c := sim.FleetCosts()

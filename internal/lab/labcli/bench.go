@@ -39,14 +39,14 @@ Policies:
 	flags.register(cmd, "")
 	extrasFlag(cmd, &flags.extras)
 	// A profile shows where the CPU went. It is off because taking it disturbs the run, by how much was not measured. Use it
-	// to explain a loss, as in journal/chunks.md.
+	// to explain a loss, as in journal/decisions/chunks.md.
 	cmd.Flags().Float64SliceVar(&flags.profile, "cpu-profile", nil, "profile every node between these two seconds, as in 5,10")
 	return cmd
 }
 
 func extrasFlag(cmd *cobra.Command, extras *[]string, defaults ...string) {
 	// Extras make the checkout more like a real one. A bench run has none, so that its figures compare with earlier ones.
-	// Add them to see what such work costs: timers lost nothing, and orders 15 to 31%. See journal/scheduler.md.
+	// Add them to see what such work costs: timers lost nothing, and orders 15 to 31%. See journal/decisions/scheduler.md.
 	cmd.Flags().StringSliceVar(extras, "extras", defaults, "more work for each checkout, from "+strings.Join(backoffice.All, ", ")+"; the last two need PostgreSQL")
 }
 

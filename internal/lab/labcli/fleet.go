@@ -164,10 +164,10 @@ machine without --host has no node.`,
 	flags.DurationVar(&o.Lead, "lead", 8*time.Second, "the notice that the conductor gives of the start, up to 25s")
 	flags.DurationVar(&o.Settle, "settle", scenario.Settle, "how long the run lasts after its traffic; the same on all machines")
 	// With this a run's record outlasts a loss of power; its cost was not measured. It is off because it needs such storage.
-	// Use it in runs that cut the power, as in journal/real-machines.md.
+	// Use it in runs that cut the power, as in journal/measurements/real-machines.md.
 	flags.StringVar(&o.Journal, "journal", "", "a new file, on storage that keeps its power; the same command then takes up the run again after a loss of power")
 	// A profile shows where the CPU went. It is off because taking it disturbs the run, by how much was not measured. Use it
-	// to explain a loss, as in journal/chunks.md.
+	// to explain a loss, as in journal/decisions/chunks.md.
 	flags.BoolVar(&o.Profile, "cpu-profile", false, "profile the node over the scored window, into --data")
 	cmd.MarkFlagRequired("token-file")
 	cmd.MarkFlagRequired("data")

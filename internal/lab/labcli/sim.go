@@ -46,10 +46,10 @@ Policies:
 	flags.register(cmd, "-sim")
 	cmd.Flags().StringVar(&flags.costs, "costs", "fleet", "fleet (a machine for each node), one-machine (as in bench), or a YAML file")
 	// This makes a simulated run comparable with a real one on one machine, and is off because it needs that run's report.
-	// Use it to check the simulator; journal/simulator.md has such pairs.
+	// Use it to check the simulator; journal/decisions/simulator.md has such pairs.
 	cmd.Flags().StringVar(&flags.like, "like", "", "share this machine's cores, as many as the bench run of this report.json had to itself")
 	// A trace shows what each site did, and when. It is off because the report is usually enough; its cost was not measured.
-	// Use it to explain a loss. See journal/simulator.md.
+	// Use it to explain a loss. See journal/decisions/simulator.md.
 	cmd.Flags().BoolVar(&flags.trace, "trace", false, "also write events.jsonl, and trace.csv with each site's state every 100 ms")
 	return cmd
 }

@@ -22,7 +22,7 @@ const FlagName = "lab"
 
 // CrashAtVariable names an environment variable. The node kills itself on
 // reaching the step of publishing that it holds the label of.
-// It and the next only plant a fault, so there is no gain to measure, and only a test sets them. See journal/publishing.md.
+// It and the next only plant a fault, so there is no gain to measure, and only a test sets them. See journal/decisions/publishing.md.
 const CrashAtVariable = "FORKTREE_LAB_CRASH_AT"
 
 // StallAtVariable names another, which counts only beside that one. Whatever reaches its step goes no further.
@@ -30,7 +30,7 @@ const StallAtVariable = "FORKTREE_LAB_STALL_AT"
 
 // Settings are all that the lab tells a node. The zero value changes nothing.
 // Each plants a rival's policy, a fault or a bug, or takes a profile. They gain a product nothing, so only a harness turns
-// them on, for the run that needs them. See journal/rivals.md, journal/faults.md and journal/checker.md.
+// them on, for the run that needs them. See journal/decisions/rivals.md, journal/measurements/faults.md and journal/decisions/checker.md.
 type Settings struct {
 	Policy    string                   `json:"policy,omitempty"`
 	ColdStart map[string]time.Duration `json:"cold_start_ns,omitempty"` // by function, for a cold policy

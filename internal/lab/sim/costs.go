@@ -16,20 +16,20 @@ import (
 )
 
 // Costs are all that the simulator assumes of hardware and of the code that it
-// does not run. journal/simulator.md says where each figure was measured. In a
+// does not run. journal/decisions/simulator.md says where each figure was measured. In a
 // file, durations are written as in "150us".
 type Costs struct {
 	// Hardware is every machine's, but for what Machines has under its node's name.
 	Hardware `yaml:",inline"`
 	// With SharedCores the cores are the whole fleet's, as in a bench run. The
 	// load generator then runs on them too.
-	// It is off because a fleet's nodes have cores of their own. Turn it on to predict a bench run; journal/simulator.md has
+	// It is off because a fleet's nodes have cores of their own. Turn it on to predict a bench run; journal/decisions/simulator.md has
 	// how close that comes.
 	SharedCores bool `yaml:"shared_cores"`
 	// FleetRun places etcd's voters and picks the busiest parents as package
 	// fleet does, where otherwise it is as in a bench run.
 	// It is off so that a scenario means what it does in a bench run. Turn it on to predict a fleet's: it took one outage's
-	// loss from 43% to 33%, against a real 30.5%. See journal/simulator.md.
+	// loss from 43% to 33%, against a real 30.5%. See journal/decisions/simulator.md.
 	FleetRun bool `yaml:"fleet_run"`
 	// CrowdedWake is how long a thread waits for a core that four others want.
 	CrowdedWake time.Duration `yaml:"crowded_wake"`
@@ -63,7 +63,7 @@ type Costs struct {
 	// Servers says that the clones are ordinary servers', which nodes fork more sparingly.
 	// That took a simulated Java on-sale's loss from 0.127% to 0.006% with standby, and from 0.57% to 0.79% with the image
 	// evicted. It is off because a Go function's forks are cheap. Turn it on with a server's costs.
-	// See journal/fast-clones.md.
+	// See journal/decisions/fast-clones.md.
 	Servers bool `yaml:"servers,omitempty"`
 
 	// An image is its heap, OverheadMB of other memory and CodeMB of code. The
@@ -248,7 +248,7 @@ func (c Costs) validate() error {
 }
 
 // For returns the costs with those of an ordinary server's clones in place of WebAssembly's.
-// journal/fast-clones.md says where each figure was measured.
+// journal/decisions/fast-clones.md says where each figure was measured.
 func (c Costs) For(runtime policy.Runtime) Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	switch runtime {

@@ -55,7 +55,7 @@ func (p *processor) used(now time.Duration) float64 {
 
 // rivals is how many threads a waking one finds ahead of it on its core, on
 // average. The chance that no core is idle is Sakasegawa's for a queue with
-// several servers. journal/simulator.md compares this with real machines.
+// several servers. journal/decisions/simulator.md compares this with real machines.
 func rivals(load, cores float64) float64 {
 	load = min(load, fullestLoad)
 	return math.Pow(load, math.Sqrt(2*(cores+1))) / (1 - load)

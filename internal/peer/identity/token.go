@@ -4,7 +4,7 @@
 //
 // All of it is derived in memory, so a node needs no issuer, no disk and no
 // correct clock to prove who it is. The price is that whoever holds the join
-// token can act as any node; see journal/identity.md.
+// token can act as any node; see journal/decisions/identity.md.
 package identity
 
 import (

@@ -11,7 +11,7 @@
 //     with no queue at all. So they must leave the lanes that short requests need.
 //
 // The node that has the instances decides, wherever a request entered. The reasons
-// are in journal/fair-admission.md.
+// are in journal/decisions/fair-admission.md.
 package fair
 
 import (

@@ -3,7 +3,7 @@ package pool
 import "time"
 
 // The pace is learnt from requests that have ended, so it is blind to slow ones for as long as they
-// take. The rules in this file go by the requests that are still open. journal/open-requests.md has the evidence.
+// take. The rules in this file go by the requests that are still open. journal/decisions/open-requests.md has the evidence.
 
 const (
 	// SlowRequest is the duration from which a request is counted while it is open, since a

@@ -4,7 +4,7 @@ import "time"
 
 // When releases come faster than a node can copy them, a node that always turned to the newest
 // would never have one. So it finishes the copy in hand, serves that as an interim revision, and
-// then takes the newest. journal/bug-j161-slow-releases-refuse-buyers.md has the measurements.
+// then takes the newest. journal/bugs/bug-j161-slow-releases-refuse-buyers.md has the measurements.
 
 const (
 	// mayWaste is how much copying a node throws away for newer releases before it counts as outpaced.

@@ -1,6 +1,6 @@
 // Package tuning holds the constants of node, site and fleet planning, each with its
 // reason. A figure after "without" is what the simulator lost with that rule taken out;
-// journal/prediction.md has those runs. A constant with no figure follows from the
+// journal/decisions/prediction.md has those runs. A constant with no figure follows from the
 // reason given, and was not searched.
 package tuning
 
@@ -86,7 +86,7 @@ const (
 )
 
 // SlowStartFill is how busy instances are planned to be if they start slowly. The rest
-// carries a rise until it has been noticed and more have started. journal/slow-starts.md has the evidence.
+// carries a rise until it has been noticed and more have started. journal/decisions/slow-starts.md has the evidence.
 const SlowStartFill = 0.7
 
 // Requests between sites.
@@ -101,7 +101,7 @@ const (
 	CutOff = time.Minute
 )
 
-// Quota rights. journal/quota.md and journal/uneven-nodes.md have the evidence.
+// Quota rights. journal/decisions/quota.md and journal/decisions/uneven-nodes.md have the evidence.
 const (
 	// RebalanceEvery leaves time for one round of moves to reach the ledger.
 	RebalanceEvery = 400 * time.Millisecond
@@ -123,7 +123,7 @@ const (
 	SluggishBy, BriskWithin = 1.5, 1.25
 )
 
-// Scale requests, which must end within 30 s. journal/holds.md has the evidence.
+// Scale requests, which must end within 30 s. journal/decisions/holds.md has the evidence.
 const (
 	// ScaleOutLimit leaves a margin for a change of planner.
 	ScaleOutLimit = 20 * time.Second
@@ -150,7 +150,7 @@ const (
 	Renewal = 2 * time.Second
 )
 
-// Messages, and finding a planner. journal/splits.md and journal/stalls.md have the evidence.
+// Messages, and finding a planner. journal/decisions/splits.md and journal/decisions/stalls.md have the evidence.
 const (
 	// Periods of the messages within a site and between sites while there is
 	// traffic or change, and of both otherwise.

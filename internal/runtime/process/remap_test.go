@@ -22,7 +22,7 @@ import (
 var (
 	remapClones = flag.Int("remap.clones", 20, "clones that each case of the memory fuzzer tries")
 	// More time tries more clones; the gain was not measured. It is off to keep the suite short. Use it after a change to
-	// the pager. See journal/memory-order.md.
+	// the pager. See journal/decisions/memory-order.md.
 	remapFor = flag.Duration("remap.for", 0, "how long each case goes on trying more")
 )
 

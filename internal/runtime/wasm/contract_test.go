@@ -40,7 +40,7 @@ func (v visit) pay(t *testing.T, u *upstream, instance runtime.Instance) string 
 const anyOther, bothKeys = "any other", "warmup_hosts background_hosts"
 
 // The deploy was a day ago. Since then the price has gone from 100 to 200, and a job has become due.
-// journal/clone-contract-go.md has this table in words.
+// journal/decisions/clone-contract-go.md has this table in words.
 var contract = []struct {
 	issue, program string
 	visit          visit

@@ -40,7 +40,7 @@ type Handler func(*Exchange)
 //
 // The parser is fasthttp's. Its server is not used, because that reads a body
 // before the handler can refuse it. The reasons are in
-// journal/request-path.md.
+// journal/decisions/request-path.md.
 type Server struct {
 	listener net.Listener
 	handler  Handler

@@ -1,374 +1,0 @@
-# Bugs
-
-A review of 1cf09d3 reproduced those from A to I. Each page says how the bug showed, its cause, its fix and test, what that cost, and what a second reader found.
-Those that are still open are the [known issues](../docs/known-issues.md). [promise-checks](promise-checks.md) has the runs of an outside checker.
-
-## What is stored
-
-- [A6](bug-a6-retiring-loses-revisions.md): retiring two servers destroyed stored revisions
-- [A8](bug-a8-copies-stay-in-one-site.md): both stored copies stayed in one site
-- [C5](bug-c5-copy-rebuilt-uncompressed.md): a lost copy was rebuilt uncompressed
-- [C6](bug-c6-ready-before-rekeying.md): nodes were ready before the new token opened their copies
-- [C11](bug-c11-rot-beneath-the-cache.md): rot on the disk went unseen while the file was cached
-- [C12](bug-c12-another-catalog.md): nodes accepted an empty catalog, and deleted every snapshot
-- [C13](bug-c13-folder-removed.md): a node whose folder of snapshots was removed stored nothing
-- [D7](bug-d7-log-purged-early.md): large writes left every voter's disk damaged
-- [D9](bug-d9-full-database.md): once embedded etcd had been full, nothing worked again
-- [I4](bug-i4-backup-lacks-revisions.md): the backup recipe left out kept revisions
-- [I12](bug-i12-backup-copied-over.md): a backup that was copied into place was silently not restored
-
-## A clone's memory, and its wall
-
-- [C3](bug-c3-signal-during-restore.md): a signal during a restore made a lazy clone read zeros
-- [C8](bug-c8-heap-in-anothers-socket.md): one function's host received another function's heap
-- [C9](bug-c9-collapse-reads-missing-pages.md): `MADV_COLLAPSE` let a clone read pages that had not come
-- [C10](bug-c10-failed-call-changes-memory.md): a call that failed changed a clone's memory
-- [H1](bug-h1-filter-keeps-root.md): a server's seccomp filter left its clones root
-- [H2](bug-h2-root-follows-link.md): CRIU followed a server's link, and gave clones root's file
-- [H3](bug-h3-sparse-file.md): a sparse file made the deploying node run out of memory
-- [H4](bug-h4-deep-folders.md): a clone's empty files made its node run out of memory
-- [H5](bug-h5-blocking-userfaultfd.md): a clone stayed alive for ever, and kept its node from stopping
-- [H6](bug-h6-files-not-counted.md): clones' files were not counted against the node's memory
-- [H7](bug-h7-registry-over-http.md): a registry's login went in the clear
-- [H8](bug-h8-secret-bytes.md): `secret_env` changed a secret that is not UTF-8
-- [H9](bug-h9-escaped-secrets.md): a URL-encoded secret was logged
-- [H10](bug-h10-pipe-holds-deploy.md): one deploy hung for good, and blocked all later ones
-- [H11](bug-h11-symbols-share-a-name.md): a library of 2 MB made the deploying node run out of memory
-- [H13](bug-h13-checkpoint-without-limit.md): a checkpoint had no limit on memory
-- [H14](bug-h14-open-calls-take-gigabytes.md): one request's open calls took gigabytes of its node's memory
-
-## Commands, quota and planning
-
-- [A1](bug-a1-planner-without-etcd.md): one planner without etcd held healthy sites to the old release
-- [A2](bug-a2-republish-restores-old-quota.md): a secret's republish undid a confirmed quota
-- [A4](bug-a4-success-while-replaced-revision-sells.md): release commands reported success while a replaced revision still sold
-- [A5](bug-a5-isolated-lead-fences.md): an isolated node powered off its healthy neighbours
-- [A9](bug-a9-wrong-clock-ends-hold.md): one wrong clock ended a hold after a restart of all nodes
-- [B1](bug-b1-memory-for-one-image.md): a node with memory for one image served the old revision for good
-- [B3](bug-b3-deploy-among-old-nodes.md): half way through an upgrade, a deploy never reached old nodes, and an old node erased its settings
-- [B8](bug-b8-refreshes-outpace-a-copy.md): a node that missed a refresh kept its old prices for as long as refreshes went on
-- [C1](bug-c1-stored-release-loaded-once.md): a node that stored a snapshot could serve the replaced revision for good
-- [C2](bug-c2-canary-loaded-once.md): after a pause, a split's smaller side got no traffic on the nodes that store it
-- [D1](bug-d1-log-line-stops-planning.md): one function's log line stopped planning for all
-- [D2](bug-d2-permits-kept-after-a-stop.md): a clean stop kept the places under `connection_limits`
-- [D3](bug-d3-quota-leaves-with-the-node.md): the quota of a deploy left with the node that finished it
-- [D5](bug-d5-named-nodes-cancel-the-minimum.md): `scale --nodes` cancelled a function's `min`, or said ready with nothing on the named node
-- [D10](bug-d10-many-functions.md): a node with rights of over 510 functions could be neither removed nor fenced
-- [D11](bug-d11-far-from-etcd.md): rights never left a node that was far from etcd
-- [D12](bug-d12-hung-voter.md): nodes stopped following the catalog when their voter's disk hung
-- [D13](bug-d13-frozen-voter.md): `node stop` counted a frozen voter as sound
-- [I2](bug-i2-fenced-behind-balancer.md): a node that only its balancer reached was powered off while it sold
-- [I3](bug-i3-recovered-history.md): after `--recover-catalog`, nodes that had been away sold a lost release
-- [I5](bug-i5-wrong-clock-misses-window.md): one wrong clock missed a scheduled on-sale
-- [I6](bug-i6-higher-connection-limit-won.md): a function with a limit of 2 connections opened 8
-- [I9](bug-i9-extreme-values-overflow.md): three extreme values were accepted, and overflowed
-- [I10](bug-i10-deletion-at-a-compaction.md): a node that had been cut off kept a deleted secret
-- [I13](bug-i13-scale-out-without-an-outcome.md): an automatic scale-out got no outcome if a site's only node crashed
-
-## Requests
-
-- [A3](bug-a3-request-ran-twice.md): a request ran twice in code that is not idempotent
-- [A7](bug-a7-stop-hangs-up.md): a stopping node hung up on requests within their timeout
-- [B6](bug-b6-slow-requests-among-quick-ones.md): one address hid its slow requests among quick ones
-- [B7](bug-b7-strangers-at-the-private-ports.md): strangers at the control port could hold any amount of memory
-- [E1](bug-e1-instance-stalls-between-requests.md): an instance that stalled between two requests was lost for good
-- [E2](bug-e2-one-address-filled-the-gateway.md): one address kept nearly all new buyers from connecting
-- [E3](bug-e3-connect-made-a-tunnel.md): CONNECT made HAProxy open a tunnel
-- [E4](bug-e4-steady-readers-cut-off.md): steady readers had their answers cut after the function had run
-- [E7](bug-e7-body-taken-for-a-request.md): a body reached a cloned server as a second request
-- [E8](bug-e8-stop-drops-relayed-requests.md): a stopping node exited with requests that it had passed on
-- [E9](bug-e9-large-answers-closed-a-link.md): one address's large answers closed a link to another function's buyers
-- [E10](bug-e10-hang-ups-passed-concurrency.md): a bot that hung up got past a server's concurrency
-- [I7](bug-i7-one-bad-certificate-pair.md): one bad certificate pair stopped the renewal of all the others
-- [I8](bug-i8-wildcard-took-a-nodes-name.md): a wildcard host took a node's own name
-- [I11](bug-i11-no-warning-to-the-balancer.md): a cut-off node never warned its balancer
-- [I15](bug-i15-long-tls-hellos.md): stalled TLS handshakes grew a node by 2.5 GB
-
-## Go functions
-
-- [G1](bug-g1-seeded-generators.md): buyers got the same ticket codes from a seeded generator
-- [G2](bug-g2-worker-with-a-ticker.md): a worker with a ticker lost its queue at every rebirth
-- [G3](bug-g3-slow-batcher.md): a batcher with a ticker longer than the grace lost its batch
-- [G4](bug-g4-out-of-memory.md): a clone ran out of memory before it was reborn
-- [G5](bug-g5-flush-beside-a-slow-call.md): one slow call kept OnFlush from running
-- [G6](bug-g6-inherited-database-lock.md): a lock taken at start-up made every clone the leader
-- [G7](bug-g7-time-of-day.md): jobs for a time of day ran in every life
-- [G8](bug-g8-lock-timeout-in-reload.md): a reload that met a lock timeout brought back the deploy's price
-- [G9](bug-g9-failed-reload-forgiven.md): one show's failed reload was forgiven by another's success
-- [G10](bug-g10-reload-with-jitter.md): a reload with jitter served the deploy's price
-- [G11](bug-g11-revalidating-cache.md): a cache that revalidates in the background served the deploy's data
-- [G12](bug-g12-first-answer-lost.md): a new session's first statement committed, and its answer never came
-- [G13](bug-g13-stalled-host-stops-all-calls.md): a stalled host stopped every other call
-- [G14](bug-g14-wrapped-driver-keeps-sessions.md): under a wrapper of the SQL driver, idle connections kept the node's sessions
-- [G15](bug-g15-connection-lifetime.md): SetConnMaxLifetime made a function refuse most buyers
-- [G16](bug-g16-wrong-clock-at-deploy.md): one wrong clock at deploy froze time.Now on other nodes
-- [G17](bug-g17-countdown.md): a countdown on a request's ticker was dropped
-- [G18](bug-g18-earlier-sdk.md): a project with 0.1's SDK deployed with 0.1's wrong answers
-- [G19](bug-g19-refresh-buffers.md): what a refresh buffered was sent by every life
-- [G20](bug-g20-ready-made-module.md): in a ready-made module all clones had one host name
-- [G21](bug-g21-batch-deadlock.md): batches of certain sizes deadlocked
-
-## Cloned servers
-
-- [F1](bug-f1-trial-clones-were-killed.md): trial clones were killed with their jobs
-- [F2](bug-f2-owner-of-a-lock.md): clones shared the owner of a lock
-- [F3](bug-f3-age-taken-for-lag.md): an old snapshot's clones could not start
-- [F4](bug-f4-reload-that-hangs.md): a clone served while its reload hung
-- [F5](bug-f5-requests-from-loopback.md): pages for local callers were open to every buyer
-- [F6](bug-f6-job-of-the-parent.md): every clone did the job that the parent had taken
-- [F7](bug-f7-one-measure-of-memory.md): a growing clone was killed, and never replaced gracefully
-- [F8](bug-f8-children-counted-twice.md): starting a subprocess killed a server that used half its limit
-- [F9](bug-f9-permits-of-silent-hosts.md): after a failover, `connection_limits` kept the fleet out
-- [F10](bug-f10-abandoned-calls.md): 256 abandoned calls cut a clone off from a healthy host
-- [F11](bug-f11-clone-that-is-not-ready.md): clones served while `ready` said 503
-- [F12](bug-f12-calls-to-the-own-port.md): a call to a host on the server's own port reached the server
-- [F13](bug-f13-hooks-behind-a-proxy.md): behind nginx, a hook reached one worker of Node's cluster
-- [F14](bug-f14-sleep-ignores-age.md): `sleep` ignored the snapshot's age
-- [F15](bug-f15-seeds-from-start-up.md): generators that were seeded at start-up repeated in all clones
-- [F16](bug-f16-common-generators.md): seven common generators repeated ids
-- [F17](bug-f17-lock-under-tls.md): under TLS every clone thought that it held the advisory lock
-- [F18](bug-f18-reload-under-tls.md): under TLS a failed reload let clones serve the deploy's price
-- [F19](bug-f19-job-for-a-time-of-day.md): a daily job ran again in every later clone
-- [F20](bug-f20-cache-fed-by-messages.md): a cache that follows Redis messages kept the deploy's price
-- [F21](bug-f21-dead-pooled-connections.md): each pooled connection failed a buyer in every clone
-- [F22](bug-f22-counts-of-the-warm-up.md): every clone reported what the warm-up had counted
-- [F23](bug-f23-volumes.md): what a clone wrote in an image's Volume was lost
-- [F24](bug-f24-php-settings.md): PHP from a folder ran without its settings
-- [F25](bug-f25-retried-statement.md): a statement that was retried still failed a clone's start
-- [F26](bug-f26-threads-ran-out.md): threads ran out far below 1,024
-- [F27](bug-f27-hook-and-held-files.md): a hook switched off the check of held files
-- [F28](bug-f28-daemons-of-folders.md): clones of a folder lacked its daemons
-- [F29](bug-f29-dev-shm-and-watchfile.md): `/dev/shm/x` was `/tmp/x`, and `fs.watchFile` fired for nothing
-- [H12](bug-h12-locks-on-the-folder.md): clones shared locks on the function's files
-
-## Found while fixing those
-
-- [J1](bug-j1-second-yaml-document.md): a second YAML document in a manifest was ignored
-- [J2](bug-j2-standby-test-failed-by-chance.md): the test of a release that overwrites a standby image failed by chance
-- [J3](bug-j3-batch-loses-its-lock.md): a lock in a batch that was given to the pool reported success, and held nothing
-- [J4](bug-j4-example-script-deletes-folder.md): the box office's script deleted a folder that it had not made
-- [J5](bug-j5-soak-passed-without-recovering.md): a soak that hardly recovered exited with 0
-- [J6](bug-j6-closed-conn-of-a-wrapped-driver.md): under a wrapper of the driver, a closed Conn kept its session
-- [J7](bug-j7-a-node-that-only-buyers-reach.md): a node that only its buyers reach is fenced while it sells (now an assumption)
-- [J8](bug-j8-seed-from-the-process-id.md): a generator seeded with the process id repeated in every life
-- [J9](bug-j9-warning-changed-by-chance.md): the warning of ids made of the time changed by chance
-- [J50](bug-j50-clones-have-nodes-groups.md): clones of a folder had their node's groups
-- [J51](bug-j51-guard-brings-bytes-back.md): a guard region on shared memory brought old bytes back
-- [J60](bug-j60-batcher-with-no-timer.md): a batcher with no timer lost its rest unseen (open in part)
-- [J61](bug-j61-caches-that-answer-while-they-reload.md): more caches that answer while they reload gave the deploy's data (closed for replicas)
-- [J62](bug-j62-daily-job-on-a-ticker.md): a daily job on a ticker ran again in every life (closed for replicas)
-- [J70](bug-j70-ids-from-start-up.md): clones share an id from start-up that only buyers' requests use
-- [J71](bug-j71-generators-with-no-agent.md): generators with no agent repeat in clones (closed)
-- [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
-- [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
-- [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release
-- [J102](bug-j102-receipt-forgotten.md): a node that was away for long did not notice that etcd was restored
-- [J110](bug-j110-loop-that-reloads-and-sends.md): a loop that reloads and sends lost its queue
-- [J111](bug-j111-loop-that-a-request-starts.md): an endless loop that a request starts holds each life
-- [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (closed for replicas)
-- [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
-- [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asked for no remainder ended early in a clone
-- [J121](bug-j121-evicted-page-lost.md): an unmap that fails lost pages that the kernel had evicted
-- [J122](bug-j122-port-of-an-abandoned-call.md): a call that got the port of an abandoned one never connected
-- [J130](bug-j130-criu-counted-as-an-instance.md): CRIU could be counted as a second instance
-- [J140](bug-j140-job-that-begins-with-a-read.md): every clone finished a job that began with a read
-- [J141](bug-j141-connection-beside-a-pool.md): a bare connection beside a checking pool passed the deploy
-- [J142](bug-j142-daily-job-of-a-server.md): a Go server's daily loop, or a sleep until midnight, ran again in every clone
-- [J150](bug-j150-host-that-is-cut-off.md): places were given away while a host that was cut off still counted them
-- [J151](bug-j151-older-snapshots.md): an older snapshot keeps some of its release's faults
-- [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if all who knew of it die (now an assumption)
-- [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open for copies of over 20 s)
-- [J170](bug-j170-half-an-answer-to-a-post.md): half of Jetty's answer to a POST looked whole
-- [J180](bug-j180-demand-keeps-a-named-nodes-rights.md): demand kept the rights that a named node needed
-- [J190](bug-j190-daemon-after-many-orphans.md): a daemon that started after many orphans was missing in clones
-- [J191](bug-j191-sleep-until-a-time-cut-short.md): a sleep until a sale's opening ends as a life begins
-- [J192](bug-j192-statements-of-later-loops.md): a reload's statements hid those of other loops
-- [J193](bug-j193-body-that-ends-in-a-request.md): a body that ended in `GET /path` was run as a request
-- [J194](bug-j194-server-that-states-no-lengths.md): a server that never states a length got 502 for a body with `HTTP/` in it
-- [J200](bug-j200-half-an-answer-after-one-with-no-length.md): half an answer passed once another had had no length
-- [J201](bug-j201-body-that-ends-in-a-bare-target.md): a body that ended in `GET` and a word with no slash was run as a request
-- [J202](bug-j202-call-on-a-held-connection.md): the checkpoint cut a call on a connection that the server already held
-- [J203](bug-j203-inode-numbers-as-floats.md): an image's inode numbers were equal as floats
-- [J204](bug-j204-loops-that-share-a-helper.md): a batcher that shared a helper with a reload got no last round
-- [J205](bug-j205-hang-ups-passed-concurrency-once.md): hang-ups could pass a server's concurrency once in each instance
-- [J206](bug-j206-handshakes-of-a-large-fleet.md): a large fleet's handshakes pushed each other out
-- [J207](bug-j207-lock-released-by-closing-the-pool.md): a start-up that released its lock by closing its pool was refused
-- [J208](bug-j208-health-checks-took-the-processor.md): one address's health checks took a starved node's processor
-- [J209](bug-j209-a-minimum-kept-demands-instances.md): under load, a minimum kept the rights that a named node needed
-- [J210](bug-j210-collection-in-a-handler-hangs.md): runtime.GC in a handler never returned
-- [J230](bug-j230-large-answers-behind-a-bots.md): one client slowed everybody's large answers on a link
-- [J231](bug-j231-ready-for-one-function-only.md): `/readyz` passed on a node that could serve one function and not another
-- [J250](bug-j250-refused-deploy-repeats-a-job.md): a deploy that was then refused did the parent's job three times
-- [J260](bug-j260-child-of-a-dying-node.md): could a child that is forked as its node dies act on zeros?
-- [J261](bug-j261-clone-spoils-siblings-image.md): a cloned server could spoil its siblings' image
-- [J262](bug-j262-roots-view-of-the-kernel.md): a clone got root's view of `kallsyms` and `pagemap`
-- [J263](bug-j263-descriptors-unchecked.md): nothing checked a clone's descriptors and mappings
-- [J264](bug-j264-machines-user-of-the-same-number.md): a machine's user with an image's number reads its secrets
-- [J265](bug-j265-fuzzer-shared-nothing.md): the memory fuzzer's clones shared no memory
-- [J270](bug-j270-status-succeeds-beside-laggards.md): `status` succeeded beside a lagging node or a frozen voter
-- [J271](bug-j271-move-sets-off-a-crash.md): a move of copies could set off a test's crash
-- [J280](bug-j280-image-enters-a-starved-site-twice.md): much of an image entered a starved site twice
-- [J281](bug-j281-clones-of-a-part-of-an-image.md): orphans kept starting clones of a part of an image
-- [J282](bug-j282-checker-missed-code-on-other-memory.md): the checker missed one snapshot's code on another's memory
-- [J283](bug-j283-fault-tests-lacked-standby.md): the fault tests ran without the shipped standby
-- [J310](bug-j310-last-bytes-were-dropped.md): what a server sent just before a close was lost in a short cut
-- [J311](bug-j311-clean-up-every-few-hours.md): a clean-up or a token's renewal every few hours was refused
-- [J312](bug-j312-usual-and-rare-calls-at-the-checkpoint.md): a busy poll was refused, and a reload beside a long poll was cut
-- [J320](bug-j320-harmless-goroutines-counted.md): a goroutine that kept a total counted as cut off
-- [J321](bug-j321-batch-that-waits-for-an-age.md): a batch that waits for an age was lost
-- [J330](bug-j330-voter-waits-for-downgraded-member.md): a lone voter waited for a member that had gone back to an older version
-- [J340](bug-j340-unsure-of-shared-memory.md): the pager is unsure in a third of the fuzzer's clones that share their memory
-- [J341](bug-j341-semaphore-fails-the-deploy.md): a named semaphore, or a large temporary file, failed the deploy
-- [J342](bug-j342-name-that-is-not-utf8.md): a file whose name is not UTF-8 failed the deploy
-- [J350](bug-j350-one-failed-request-in-each-life.md): a cache that answers while it reloads fails one request in each life
-- [J370](bug-j370-copy-held-up-by-a-slow-parent.md): a crawling peer, or one gap in a source's supply, held a copy up
-- [J371](bug-j371-standby-did-the-fault-tests-work.md): standby did the work that some fault tests were to show
-- [J372](bug-j372-planner-that-cannot-catch-up.md): a planner that could not catch up held its site to the old release
-- [J380](bug-j380-deploy-drops-claimed-work.md): a deploy dropped work that a loop had claimed
-- [J381](bug-j381-loop-that-counts-its-ticks.md): a loop that counts its ticks called early as a life ended
-- [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date was refused as a daily job
-- [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price
-- [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours
-- [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (closed)
-- [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stayed behind a catalog that nobody could give it
-- [J430](bug-j430-transport-of-a-library.md): a library with a transport of its own could make no call
-- [J431](bug-j431-trial-that-never-rests.md): a trial that never came to rest passed every check of schedules
-- [J432](bug-j432-loop-that-exits-in-a-trial.md): a loop that exits on a failed call hid a daily job
-- [J433](bug-j433-loop-of-timer-functions.md): a loop of timer functions held each life for its grace
-- [J450](bug-j450-python-under-uwsgi.md): under uWSGI, every clone drew the same from Python's random
-- [J451](bug-j451-clone-serves-while-reconnecting.md): a clone served while its client was reconnecting
-- [J452](bug-j452-pool-without-a-listener.md): a pg pool with no listener for errors failed the deploy
-- [J453](bug-j453-connection-inherited-by-a-child.md): a connection that a child had only inherited refused the deploy
-- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused
-- [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
-- [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy
-- [J470](bug-j470-pools-chores-under-tls.md): a pool's chores under TLS were refused as a job and as a reload
-- [J471](bug-j471-lock-that-rails-never-takes.md): every Rails server under TLS was refused for a lock that it never takes
-- [J472](bug-j472-rubys-redis-client.md): Ruby's Redis client was refused, though it replaces a dead connection
-- [J473](bug-j473-no-advice-for-a-dead-connection.md): a sample that failed on a dead connection got no advice
-- [J474](bug-j474-handshakes-taken-for-ids.md): handshakes of TLS were warned of as repeating ids
-- [J475](bug-j475-puma-kills-its-workers.md): Puma killed all its workers in a clone of a snapshot older than a minute
-- [J476](bug-j476-other-pools-chores.md): the chores of other pools under TLS are refused
-- [J490](bug-j490-hung-disk-holds-a-deploy.md): one node's hung disk held up other nodes' deploys and repairs
-- [J491](bug-j491-holder-waits-for-its-own-disk.md): a node waited for its own hung disk, though another held the image
-- [J492](bug-j492-unread-log-stops-a-node.md): a node stopped planning, or died, when its log was not read
-- [J493](bug-j493-rotation-stuck-on-one-node.md): a server kept a replaced secret while one node could not publish
-- [J494](bug-j494-secret-file-not-replaced.md): clones answered with a former secret after `secret set` had succeeded
-- [J540](bug-j540-named-nodes-take-a-minimums-instances.md): a request that named nodes took a function under its `min`
-- [J550](bug-j550-drain-moves-copies-one-by-one.md): a drain moved stored copies one by one
-- [J551](bug-j551-copies-use-up-a-stops-time.md): moving stored copies used up the time for a stop's last requests
-- [J552](bug-j552-race-as-a-voter-closes.md): a data race as a voter closed
-- [J553](bug-j553-removal-asks-for-each-revision.md): a removal asked a holder once for each revision
-- [J570](bug-j570-busy-workers-were-refused.md): busy workers that pause together were refused
-- [J580](bug-j580-a-module-that-older-nodes-cannot-run.md): a deploy succeeded though older nodes could not run its module
-- [J600](bug-j600-limits-of-a-transport.md): a transport's TLS limits and times to connect were passed over
-- [J601](bug-j601-cron-with-frequent-jobs.md): a cron library with only frequent jobs was refused
-- [J602](bug-j602-forgotten-context.md): a context that was never cancelled counted as cut off
-- [J603](bug-j603-timer-that-only-forgets.md): a request's timer that only forgets an entry counts as cut off
-- [J604](bug-j604-two-false-warnings.md): false warnings for a push to Prometheus, and for ksuid
-- [J610](bug-j610-copy-collected-while-it-is-sent.md): a deploy's own copy was collected while it was being sent
-- [J620](bug-j620-rubys-redis-excused-too-much.md): Ruby's Redis client excused connections that fail in a clone
-- [J621](bug-j621-rails-on-mysql.md): every Rails server on MySQL was refused for a lock that it never takes
-- [J622](bug-j622-reload-in-a-pool-of-objects.md): a reload by a program's own pool of objects passed the deploy
-- [J623](bug-j623-mojolicious-replaces-its-workers.md): Mojolicious replaced its workers in a clone of an old snapshot
-- [J630](bug-j630-session-lost-with-its-connection.md): a replaced connection loses what start-up left in its session
-- [J631](bug-j631-child-that-shares-a-connection.md): a child that shares its parent's connection fails in clones
-- [J632](bug-j632-scheduler-that-only-logs.md): a scheduler whose jobs only log is refused
-- [J633](bug-j633-statement-name-taken-for-an-owner.md): the name of asyncpg's prepared statement was taken for an owner's id
-- [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused
-- [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (closed for replicas)
-- [J670](bug-j670-fenced-after-its-cut-healed.md): a node was powered off after its cut had healed
-- [J671](bug-j671-call-lost-on-a-spare-connection.md): a command's call was lost on a spare connection
-- [J680](bug-j680-redis-py-excused-other-hosts.md): redis-py excused connections to other hosts
-- [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
-- [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
-- [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data
-- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up fails in clones
-- [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
-- [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
-- [J742](bug-j742-keep-alive-answered-by-the-node.md): the node answered a server's keep-alive for a dead host
-- [J743](bug-j743-restart-forgets-held-connections.md): a restart or a reset frees a place that the host still counts (now an assumption)
-- [J750](bug-j750-settings-for-connections-dropped.md): a call was sent again, and an old host was kept, against its transport's settings
-- [J751](bug-j751-lifetime-of-a-session.md): orders went to the old database, since lifetimes of connections were ignored
-- [J752](bug-j752-http2-with-forbidden-suites.md): a transport with its own cipher suites failed against an HTTP/2 host
-- [J753](bug-j753-process-id-in-a-trial.md): a false warning for a loop whose URL has the process id
-- [J760](bug-j760-mysql-on-another-port.md): MySQL was known only by port 3306
-- [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
-- [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
-- [J770](bug-j770-steady-reader-reset.md): a buyer who read a large answer steadily was reset after 30 s
-- [J771](bug-j771-interrupted-command.md): an interrupted command hid that it may have taken effect
-- [J772](bug-j772-invoke-sent-another-request.md): `invoke` sent another request than it was given
-- [J773](bug-j773-undo-of-a-servers-refresh.md): the advice for undoing a server's refresh brought back older code
-- [J774](bug-j774-former-secret-in-a-canary.md): `secret set` did not name a canary that had the former value
-- [J775](bug-j775-unreadable-copy-counted.md): `status` counted a copy that its node could not open
-- [J776](bug-j776-tie-made-the-canary-main.md): `deploy --traffic 50` made the canary the main revision
-- [J777](bug-j777-copy-on-a-failed-disk.md): a copy on a failed disk counted as stored
-- [J780](bug-j780-node-cut-from-its-own-site.md): a node that was cut from its own site was hidden from all others
-- [J781](bug-j781-only-two-entrances.md): a gateway dialled only two nodes of another site
-- [J782](bug-j782-holder-without-etcd.md): a lost copy was not made again while the other holder lacked etcd
-- [J783](bug-j783-manifest-too-large-to-keep.md): a function with a large sample could be published only twice
-- [J784](bug-j784-backup-with-a-late-second-pass.md): a backup by the recipe could lack the main revision
-- [J785](bug-j785-hang-up-before-the-first-reload.md): a request that was hung up on paid the deploy's price
-- [J786](bug-j786-only-three-nearest-sites.md): a gateway knows only the three nearest sites that serve
-- [J800](bug-j800-relay-that-is-cut-from-the-lead.md): a gateway sold nothing if its one link led to a member that was cut from the lead
-- [J801](bug-j801-minimum-waits-for-a-slow-named-node.md): a minimum waited for as long as a named node's image took
-- [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes
-- [J803](bug-j803-patch-outlived-its-function.md): an old revision's patch outlived `delete`
-- [J804](bug-j804-voters-with-new-addresses.md): moving the voters left other nodes without etcd, and nothing said so
-- [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2
-- [J821](bug-j821-queued-calls-not-counted.md): calls that wait for MaxConnsPerHost were not counted when they were cut off
-- [J830](bug-j830-loopback-under-both-names.md): a server that might call loopback under both its names failed its deploy
-- [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it
-- [J860](bug-j860-open-that-hangs.md): a node whose disk hung on `open` kept its copies listed, and did not stop
-- [J862](bug-j862-postgres-with-direct-tls.md): PostgreSQL with direct TLS was not known for PostgreSQL
-- [J861](bug-j861-transport-for-each-large-post.md): a transport for each large POST uses up the node's ports
-- [Ignored files](bug-env-and-git-shipped.md): a deploy copied `.env` and `.git` to every node
-- [Specifications](bug-mismatches-with-specifications.md): mismatches with those of HTTP, PROXY and OCI
-- [J941](bug-j941-release-that-fills-etcd.md): a release that filled etcd failed, and was published
-- [J943](bug-j943-list-without-etcd.md): `list` and `describe` did not say that etcd was away
-- [J915](bug-j915-daily-write-beside-a-frequent-one.md): a frequent write to a database hid a daily one
-- [J916](bug-j916-length-hid-a-statement.md): a query's length could hide what it does
-- [J944](bug-j944-rollback-after-an-upgrade.md): after an upgrade from 0.1, `rollback` kept the bad code
-- [J945](bug-j945-host-under-the-domain.md): a function's `hosts` took another's name under `--domain`
-- [J947](bug-j947-status-with-no-minimum.md): `status` succeeded though a function with no `min` could not start
-- [J949](bug-j949-clone-without-its-secret.md): after a change of token, servers ran without their secrets
-- [J952](bug-j952-former-value-until-the-takeover.md): `secret list` stopped naming a former value that was still in use
-- [J953](bug-j953-pasted-secret-cut-short.md): a secret of several lines was cut short at the prompt
-- [J934](bug-j934-limit-left-on-a-poolers-session.md): the limit on idle transactions stayed on a pooler's sessions
-- [J954](bug-j954-frozen-node-behind-a-pooler.md): behind a pooler, a frozen node's transaction keeps its locks
-- [J931](bug-j931-shared-kafka-producer-id.md): clones shared a Kafka producer's id, and confirmed records were lost
-- [J932](bug-j932-shared-mongodb-session.md): clones shared a MongoDB session, and confirmed writes were lost
-- [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (closed)
-- [J936](bug-j936-edits-broke-old-libraries.md): the renewal of ids broke old uuid and hyperid, and refused NestJS
-- [J937](bug-j937-senders-that-passed-the-deploy.md): a compiled or a bundled sender passed the deploy, and confirmed writes were lost
-- [J938](bug-j938-rubys-objectid-repeats.md): clones of a Ruby server made the same ObjectIds
-- [J939](bug-j939-harmless-kafka-clients-are-refused.md): some harmless clients of Kafka and NATS are refused (closed)
-- [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance
-- [J970](bug-j970-id-reused-for-other-nodes.md): `scale --id` reported an earlier request's result for other nodes
-- [J930](bug-j930-nanoid-6-repeats-ids.md): clones repeated the ids of nanoid 6
-- [J933](bug-j933-nats-reply-to-another-buyer.md): a clone passed on another buyer's reply from NATS
-- [J955](bug-j955-uuid-v1-and-others-repeat.md): clones repeated the ids of uuid's `v1`, hyperid, uid and hexoid
-- [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md): clones repeat what an unknown or bundled library drew ahead (closed)
-- [J971](bug-j971-catalog-too-large-to-read.md): deploys could make the catalog too large for any node to start
-- [J940](bug-j940-rot-in-one-voter-spreads.md): rot in one running voter's database was served, and spread to the others
-- [J950](bug-j950-snapshots-leave-etcd-no-room.md): replaced snapshots filled the voters' disks, and etcd could never start again
-- [J951](bug-j951-where-the-recovery-flag-goes.md): with two disks lost, nothing said that `--recover-catalog` goes on an empty voter
-- [J960](bug-j960-rot-that-a-scrub-misses.md): a voter misses rot in a record that it has only just written
-- [J942](bug-j942-earlier-scale-undid-a-later-one.md): an earlier `scale` undid a later one when a cut healed
-- [J946](bug-j946-old-node-became-lead.md): an old node that came back became lead, and planned nothing for a function
-- [J948](bug-j948-commands-stuck-to-a-node-without-etcd.md): commands stuck to a node that alone lacked etcd
-- [J965](bug-j965-scale-with-no-agreed-time.md): without an agreed time, an earlier `scale` can undo a later one
-- [J972](bug-j972-rebooted-node-removed.md): `node remove` took a node that had just come back for dead
-- [J973](bug-j973-hold-from-a-long-outage.md): a hold from a long outage of etcd was never recorded
-- [J976](bug-j976-scale-out-outlived-its-function.md): a deleted function's scale-out came back at its next deploy
-- [J974](bug-j974-rights-in-a-split-site-unused.md): a right that a lead reclaimed in a split site stayed unused
-- [J975](bug-j975-site-of-mostly-old-nodes.md): a site of mostly old nodes runs no function that they cannot read
-- [J977](bug-j977-old-node-leads-itself.md): an old node that comes back can stay a second lead
-- [J978](bug-j978-hold-whose-node-restarts.md): a hold from an outage of etcd is not recorded if its node restarts
-- [J979](bug-j979-memory-protection-keys.md): a Node.js clone aborted at its first `fetch` on processors with protection keys
-- [Record size](bug-record-outgrew-etcd.md): a function's record outgrew etcd's limit at its eighth publish
-- [Bun and Deno](bug-bun-and-deno-taken-for-node.md): Bun repeated its ids, and Deno died in the agent for Node.js
-- [CPU time](bug-cpu-time-ran-backwards.md): a clone's CPU time ran backwards (closed for the C library's calls)
-- [pidfd](bug-pidfd-of-a-child.md): a Go server with a child process could not be checkpointed
-- [Reserved addresses](bug-reserved-addresses-not-restored.md): a server that reserved more addresses than the machine has memory could not be restored
-- [Rolling restart](bug-rolling-restart-refused-orders.md): a rolling restart refused orders beside free room

@@ -1,0 +1,101 @@
+# Decisions
+
+Each page has a problem, the options with their measured numbers, and the wrong guesses. A decision that no longer holds is
+marked as superseded.
+
+## The design
+
+Read these first, in this order.
+
+- [replicas-by-default](replicas-by-default.md): why cloning must be asked for, and why the guessing went
+- [replicas](replicas.md): a server that starts itself, inside the same wall as a clone
+- [clone-contract-go](clone-contract-go.md), [clone-contract-servers](clone-contract-servers.md) and [clone-contract-generators](clone-contract-generators.md): the contract for clones, and what became of each known issue
+- [renewal](renewal.md): replacing a snapshot before it is `max_age` old
+- [runtime](runtime.md): WebAssembly on wasmtime, one process for each instance
+- [tree](tree.md): the shape of the fork tree, so that no link carries an image twice or waits for a whole one
+- [pulling](pulling.md): chunks are asked of several parents, so that no copy waits for a slow edge
+- [scaling-signal](scaling-signal.md): what to scale on, when seconds are too slow and milliseconds are noise
+- [open-requests](open-requests.md): sizing by the requests that have not ended yet
+- [slow-starts](slow-starts.md): planning for replicas, whose starts take seconds
+- [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
+- [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
+- [standby](standby.md): which images idle memory holds, and how they get there
+- [prediction](prediction.md): heat as a prediction from measured speeds, and each rule taken out in turn; before it, [a weighted score](heat.md)
+- [routing](routing.md): where a request goes when its own node is full
+- [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by clone-contract-go: loops are no longer judged, and no timer fires early
+- [old-generation](old-generation.md): every Go instance collects garbage, and a clone leaves the snapshot's heap alone
+- [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded** by old-generation
+- [chunks](chunks.md): their size, codec, hash and proofs
+
+## Keeping the promises
+
+- [publishing](publishing.md): two stored copies, and their repair
+- [orphans](orphans.md): when to leave a parent, and when to give up
+- [etcd-recovery](etcd-recovery.md): a voter never trusts its own disk
+- [fencing](fencing.md): taking a dead node's rights with no clock, and a model of the ledger
+- [restarts](restarts.md): catching up from other nodes while etcd is down
+- [small-findings](small-findings.md): what became of a review's small findings, and limits that no fix can lift
+- [holds](holds.md): keeping a held total through changes of planner
+- [splits](splits.md): one lead whichever nodes die, and whichever links are cut
+- [client-memory](client-memory.md): one budget for what clients hold, and how a hang-up is seen
+- [mixed-versions](mixed-versions.md): what a node of 0.1 can and cannot do beside a newer one. **Superseded** by versions
+- [versions](versions.md): protocols name their versions, and a node that is too old is kept out
+- [fair-admission](fair-admission.md): sharing instances between clients, so that bots cannot take the sale
+- [large-bodies](large-bodies.md): a full connection must not fail every call on it
+- [draining](draining.md): others start before a node stops
+- [deleting](deleting.md): removing a function without breaking its quota
+- [identity](identity.md): mutual TLS from one token, with no issuer
+
+## What measuring changed
+
+- [surges](surges.md): copying on the first sign of a spike, before its size is known
+- [working-set](working-set.md): sending first what requests read, and when a lazy clone pays
+- [touched-memory](touched-memory.md): a reserve of touched memory for the next image
+- [overwriting](overwriting.md): one image in another's memory, and why the disk is no second tier
+- [small-machines](small-machines.md): copying is short of CPU there, not of bandwidth
+- [stalls](stalls.md): busy parents that looked dead
+- [swamped-holders](swamped-holders.md): a burst that never ended, and a slow start for forwarding
+- [uneven-nodes](uneven-nodes.md): moving rights at a full quota
+- [next-request](next-request.md): handing an instance its next request early
+- [request-path](request-path.md): most of a request's cost was waking threads
+- [waves](waves.md): nodes that shared cores took turns to copy
+- [rollout](rollout.md): a release under load
+- [refusals](refusals.md): requests refused with time to spare
+
+## Beyond the main job
+
+- [revisions](revisions.md): splits, rollbacks and known on-sales
+- [canary](canary.md): a small share at a full quota, and true counts during a release
+- [commands](commands.md): a late command cannot undo a later one
+- [readiness](readiness.md): how many instances in how many seconds, and how far off that is
+- [refresh](refresh.md): changing prices without moving the heap
+- [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
+- [memory-order](memory-order.md): a clone's memory, whatever order the kernel reports in
+- [fast-clones](fast-clones.md): a server's clones share memory, and are warm, with no tuning
+- [restored-state](restored-state.md): what CRIU needs, what it loses, and what a clone could hide
+- [server-connections](server-connections.md): one connection for each request, and a relay that does not answer for the host
+- [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends. **Partly superseded** by clone-contract-servers: the node no longer reads calls to tell whether a reload failed
+- [file-identity](file-identity.md): device numbers, locks, links and listings in a clone
+- [images](images.md): a container image's files inside its snapshot
+- [random-numbers](random-numbers.md): clones of a server draw their own, with no hook. **Partly superseded** by clone-contract-generators: seeds are no longer compared, and other runtimes are refused
+- [hooks-and-workers](hooks-and-workers.md): a hook reaches every process that answers requests
+- [examples-in-the-program](examples-in-the-program.md): the commands work away from the repository
+- [pools](pools.md): database connections belong to the node
+- [repeating-ids](repeating-ids.md): telling a cloned generator from values that are rightly equal
+- [bounds](bounds.md): what one function could take from its node, and what stops it now
+- [sessions](sessions.md): pgx runs in the guest, on clean sessions that the node lends
+- [secrets](secrets.md): asked for at each use, and never before a snapshot
+- [server-secrets](server-secrets.md): files, variables and rotations for a cloned server, and encryption at rest
+- [container-wall](container-wall.md): cgroups, Docker's seccomp profile, and a user for each function
+- [connection-limits](connection-limits.md): permits in etcd, and DNS for wildcards
+
+## How we know
+
+- [checker](checker.md): judging the promises without trusting the nodes
+- [simulator](simulator.md): what it models, and how far it is off
+- [rivals](rivals.md): giving each its best honest shot
+- [link-model](link-model.md): a network for one machine
+- [load-generator](load-generator.md): load that costs little and is never sent twice
+
+## Later decisions
+

@@ -1,126 +1,0 @@
-# Runs of an outside checker of 70 promises
-
-The checker shares no code with the project or its tests. It starts production nodes on one machine, each a process with a network namespace and a disk of its own.
-It records what clients and commands send and get while nodes are killed, frozen, cut off and given bad disks, and judges that record against 70 promises, which were listed at 1cf09d3.
-It counts instances in `/proc` and stored copies on the disks. Each run also spoils pieces of its own record, which the judge must notice.
-
-Every run known when this was written is here, failed ones too. The machine had 32 cores and ran other tests during most of them. Load is its one-minute average.
-
-| Commit | Scenarios | Seed | Load | Verdict |
-|---|---|---|---|---|
-| near bb3e2af | `grey-external` | not noted | not noted | held |
-| near c76b349 | `churn` | 4412 | not noted | held |
-| near c76b349 | `faults` | 4412 | not noted | **broke P43,** the quota: 5 processes for 4, for 0.2 s |
-| not noted; before 312b6d7 | `commands`, `runtimes` | 1 | not noted | held |
-| the same | `faults` | 1 | not noted | **broke P43:** 6 processes for 4, for under 0.5 s |
-| 312b6d7 | all 36, four at a time | 270101 | 26 to 292, median 174 | held: 371,890 requests, 252 faults, 834 commands; all finished, and the machine never stalled |
-| f69b9c6 | `faults`, `churn` | 270103, 270104 | 41 to 207 | held |
-| f69b9c6 | `orphans`, `servers` | 270103 | the same | held; with the row above, 158,373 requests, 127 faults and 2,890 counts against a quota |
-| 016443b | `faults`, `skew`, `servers`, `runtimes`, `commands` | 270105 | 29 to 73 | held: 116,152 requests, 95 faults |
-| 7f959a7 | all 36, three at a time | 270201 | 5 to 61, median 30 | held: 320,495 requests, 333 faults, 838 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
-| f2e8121 | `runtimes`, `faults` | 270202 | 3 to 7 | held: 61,159 requests, 32 faults |
-| 9a63a66 | `runtimes`, `faults` | 270301 | not noted | held: 57,871 requests |
-| 6e7e29b | all 36, three at a time | 270401 | 42 to 110, median 65 | held: 344,849 requests, 295 faults, 844 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
-| 310732f | `faults`, `churn`, `external`, `skew`, `grey`, `grey-external` | 270411 to 270413 | 11 to 90, median 53 | **broke P33** in `grey` 270413: [J372](bug-j372-planner-that-cannot-catch-up.md). The other 17 held; in all 628,898 requests and 484 faults |
-| 310732f | `grey`, with large packets lost at a planner and then at the lead | 270421 | 9 to 78 | **broke P33** at the planner, as it was meant to |
-| 310732f with J372's fix | the same | 270421 | the same | held |
-| the same | `grey`, to try the fix on the case that showed it | 270413 | the same | held; its last harm again hit a planner |
-| 17bcd9f | `faults`, `external`, `etcd` | 270431 | 22 to 43 | held: 132,566 requests, 79 faults |
-| deb17dd | `faults`, `churn`, `external`, `skew`, `grey`, `grey-external` | 270511 to 270513 | 18 to 220, median 99 | all 18 held: 606,404 requests, 388 faults, 1,779 commands; all finished, and the judge noticed all 342 spoilt records |
-| deb17dd | all 36, four at a time | 270501 | 31 to 220, median 98 | held: 348,965 requests, 261 faults, 795 commands; all finished, and the judge noticed all 389 spoilt records |
-| 114d6fb | `faults`, `runtimes`, `servers` | 270521 | 23 to 33 | held: 52,720 requests, 39 faults |
-| 8457937 | `faults`, `churn`, `external`, three at once on four busy cores | 270601 | 124 to 276 | `churn` held. `faults` and `external` **broke P21 and P22**: of 182,014 requests, 54,693 were late and 1,176 ended with a closed connection. The other three scenarios were stopped |
-| 8457937 with [J420](bug-j420-behind-a-catalog-that-is-gone.md)'s second fix | `faults`, `external`, `skew`, `grey`, `grey-external`, one at a time on the same cores | 270601 | 53 to 168 | all held: 175,195 requests, 84 faults, 439 commands |
-| e88e7b2 | all 36, four at a time | 270602 | 9 to 220, median 55 | **broke P21** in `faults`: 37 refused connections, at a node that fencing had powered off and whose fault the checker seems to have closed too soon. That fencing **broke P46,** which the judge excuses near a cut: in `faults` and `external` a node that was selling was powered off 1.5 and 1.0 s after its cut had healed, probably on probes sent before that ([J670](bug-j670-fenced-after-its-cut-healed.md), since fixed). The rest held: 354,431 requests, 269 faults, 746 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
-| 97e1421 | all 36, four at a time | 270603 | 24 to 149, median 48 | held: 339,492 requests, 263 faults, 755 commands; all finished, and the judge noticed all 389 spoilt records. An odd seed's random scenarios do not fence; `fence` powered off one dead and one frozen node |
-| 97e1421 | `faults`, `external`, one at a time, to try [J670](bug-j670-fenced-after-its-cut-healed.md)'s fix on the seed that showed it | 270602 | 26 to 149, median 73 | held: 114,236 requests, 80 faults, 235 commands. No node was powered off or reached the last second of probes, so this did not exercise the fix |
-| 97e1421 | `faults`, `external`, `skew`, one at a time | 270604 | 24 to 171, median 46 | the judge passed 170,738 requests, 99 faults and 356 commands, but `external` **broke P46,** which it excuses near a cut: a node that had sold 235 times in its last 2 s was powered off 5.2 s into a cut from all other nodes, 2.8 s before that healed. That is [J7](bug-j7-a-node-that-only-buyers-reach.md), which is open. Earlier J670's probes spared the same node as a cut healed |
-| 97e1421 | `faults`, `external`, four at once | 270606, 270608 | 43 to 171, median 138 | held: 218,646 requests, 136 faults, 505 commands. Four nodes were powered off, each dead or frozen for 5 s or more |
-| cf49c94 | all 36, two at a time | 270702 | 13 to 51, median 31 | the judge passed it, all finished, and it noticed all 389 spoilt records. But `faults`, `churn` and `skew` **broke P46,** which it excuses near a cut: nodes that had sold 38, 32 and 279 times in their last 2 s were powered off while cut from their sites (J7, open). P52 and P70 were not exercised; 348,213 requests, 257 faults, 817 commands |
-| cf49c94 | a tester's `deaddisk`, `nofork`, `entrances`, `named`, `bigsample` | 270711 | 21 to 26 | `deaddisk` **broke P4** (J777). The rest held; in these first versions `entrances` had instances on only two nodes, and `bigsample` 400 KB; 33 requests, 4 faults, 27 commands |
-| cf49c94 | a tester's `plain`, `cuts` | 270712, 270713 | 12 to 23, median 18 | `cuts` 270713 **broke P33** in 1 of 18 random partitions (J780). `plain` 270712 was judged to break P2, wrongly: the other site's only node was drained; 7,210 requests, 65 faults, 135 commands |
-| cf49c94 | a tester's `deaddisk`, `noforkbusy`, `deafholder`, `entrances`, `bigsample` | 270714 | 15 to 25, median 17 | **broke P4 and P5** (`deaddisk`), **P4** (`deafholder`, J782), **P33** (`entrances`, J781) and **P69** (`bigsample`, J783). `noforkbusy` held; 5,951 requests, 9 faults, 22 commands |
-| cf49c94 | a tester's `splitsite`, `powerloss` | 270715 | 18 to 35 | `splitsite` **broke P33** (J780). `powerloss` held: all four nodes lost their unsynced writes on ext4, 28 times; 2,659 requests, 114 faults, 30 commands |
-| cf49c94 | `deaddisk`, `deafholder`, `entrances`, `splitsite`, `bigsample`, without their triggers | 270716 | 34 to 36 | held; 135 requests, 10 faults, 24 commands |
-| cf49c94 | `deafholder`, `entrances`, `splitsite`, `bigsample` | 270717 | 23 to 42, median 30 | **broke P4, P33, P33 and P69** again; 895 requests, 10 faults, 17 commands |
-| cf49c94 | `plain`, under load | 270718, 270719 | 13 to 20, median 15 | held; 22,222 requests, 21 faults, 137 commands |
-| cf49c94 | `cuts`, `grey` | 270720, 270721 | 15 to 30, median 20 | `grey` held. `cuts` **broke P33** in 3 of 33 partitions: two have the shape of J780, and one is J800; 28,814 requests, 51 faults, 98 commands |
-| cf49c94 | a tester's `onelink` | 270722, 270723 | 22 to 27 | both **broke P33** (J800); 180 requests, 4 faults, 6 commands |
-| cf49c94 | `onelink`, without its trigger | 270724, 270725 | 27 to 27 | held; 20 requests, 2 faults, 6 commands |
-| 6593a5d | all 36, three at a time | 270802 | 11 to 94, median 23 | held: 351,317 requests, 298 faults, 800 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records. Seven nodes were powered off; by a second judge that excuses no cut, none had sold in its last 2 s |
-| 6593a5d | 80 of the 133 reproductions, four at a time | none | 11 to 48, median 19 | all of C to F, and G1 to G15, found the right behaviour at their first try. Time ran out before the others |
-| 3b68b2f | all 36, five at a time on 16 cores | 270902 | 2 to 199, median 70 | the judge passed it, all finished, and it noticed all 389 spoilt records. But `churn` and `external` **broke P46,** which it excuses near a cut. Two nodes that had sold 41 and 57 times in their last 2 s were powered off while cut from all other nodes (J7, open). A third, with 447 sales, was cut only from the lead and from the one other node of its site, which is [J840](bug-j840-fenced-though-other-sites-reach-it.md), since fixed. P52 and P70 were not exercised; 349,223 requests, 278 faults, 750 commands |
-| 3b68b2f | 79 of the 133 reproductions, beside that run | none | the same | all of A to D, H and I, and G16 to G21, found the right behaviour at their first try. The others were not run, for lack of time |
-| 3c3b19f | all 36 | 271002 | 30 to 60 | the judge passed it. A second judge found that it **broke P46** three times, by a wider form of J840, since fixed |
-| 3c3b19f | `faults`, `churn` | 271004 | the same | the judge passed it. The second found that it **broke P46** once, by J7 |
-| 3c3b19f | `faults`, `churn`, with delayed links | 271027 | the same | held |
-| 3c3b19f | a tester's own: long and one-way cuts, rot in a voter, full disks, a full and a large catalog | 271010 to 271035 | the same | **broke P5, P6, P43, P53, P54 and P69:** J940 to J943, J950 and J971. The cuts alone held |
-| 8c221fd | `faults`, `external` | 271002 | 40 to 120 | held, by both judges. That tester's own cases **broke P45:** see J840's page, and J974 |
-| c4beaa6 | all 36 | 271102 | the same | `external` **broke P42,** by [J976](bug-j976-scale-out-outlived-its-function.md), since fixed. That tester's own cases **broke P40, P43 and P64:** J972 and J973 |
-| 4b15af5 | `faults`, `late` | 7711, 1 | the same | held. That tester's own cases **broke P53,** as [J942](bug-j942-earlier-scale-undid-a-later-one.md) and J965 say, and P69 while full disks awaited collection |
-| 234e94c | `faults`, `churn`, `skew` | 271104 | the same | the judge passed it. The second found that it **broke P46** twice, by J7 |
-| 1d3f474 | all 36, five at a time on 16 cores | 271202 | median 40, up to 118 | the judge passed it: 340,241 requests, 262 faults, 799 commands. The second found that `churn` **broke P46** once, by J7 |
-| 1d3f474 | all 133 reproductions, beside that run | none | the same | 130 found the right behaviour. **C5 failed,** by [J950](bug-j950-snapshots-leave-etcd-no-room.md)'s fix, and **F12** by [J979](bug-j979-memory-protection-keys.md), which also made F1 prove nothing; both are since fixed. **G15 failed** with 835 of 6,000 buyers refused, and passed once on idle cores; starvation is likely, but was not traced |
-| 625251c, the last change of behaviour | the six storms, `commands`, `disks`, `clocks`; time ran out for the others | 271302 | 60 to 141 | the judge found no breach in 210,518 requests, 142 faults and 577 commands. The second found that `churn` **broke P46** three times, by J7 |
-| 625251c | the other 27, afterwards | 271302 | about 20 | held, by both judges: 139,266 requests, 106 faults, 197 commands |
-| 625251c | 39 reproductions, with C5, F1, F12 and G15 | none | the same | all found the right behaviour. G15 had its cores to itself |
-
-Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
-A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off. That failure was [J700](bug-j700-every-node-named-beside-a-full-minimum.md), since fixed.
-
-The tester's scenarios at cf49c94 were added to a copy of the checker, with a second judge for P46.
-
-A cluster needs about three cores, and the first run with seed 270601 gave three clusters four, beside builds and the simulator; the checker itself stalled four times. Starvation is taken to be the cause, which the second run fits but does not prove.
-The closed connections that were looked at had been open for 8 to 12 s with no answer. No answer was wrong.
-
-The two runs at deb17dd overlapped each other and a run of the 133 reproductions of reviewed bugs, at the same commit. Each of those found the right behaviour at its first try.
-
-## The quota
-
-In both records each extra process appeared within 10 ms after a real instance on the same node, and ended before that one was ready. The nodes' events show four instances.
-That fits a warden's child before it has become CRIU: [J130](bug-j130-criu-counted-as-an-instance.md). 1cf09d3 had that child too, though the checker never caught it there;
-on a crowded machine it presumably waits longer for its exec. The whole run at 312b6d7 came before the fix, so P43 held there by luck. The runs from f69b9c6 on have the fix.
-
-[The promise](../docs/promises.md) now exempts a warm-up's process and its trial clones, which need no right. At 1cf09d3 it did not mention them. [Why that is no weaker](small-findings.md#do-a-deploys-processes-count-against-the-quota).
-
-## Orders and charges
-
-P70 is left to `forktree soak`, here with its defaults and seed 270102, or 270203 and 270402 in the last two rows of the first table. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
-
-| Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
-|---|---|---|---|---|---|---|---|
-| 6d56373 with J130's fix | 3 min | 77 to 181 | 74% | 186,262 | 33% | 1 of 12 | **failed:** too few recovered |
-| 1cf09d3, beside the next | 90 s | 84 to 232 | 82% | 41,170 | 13% | 0 of 6 | passed, as it [did not judge that](bug-j5-soak-passed-without-recovering.md) |
-| f69b9c6 | 90 s | 84 to 232 | 83% | 37,922 | 12% | 0 of 6 | **failed:** too few recovered |
-| f69b9c6 | 3 min | 26 to 97 | 53% | 372,807 | 67% | 8 of 12 | passed |
-| f2e8121 | 3 min | 2 to 63 | not noted | 455,913 | 81% | 10 of 12 | passed |
-| 310732f | 3 min | 9 to 78 | not noted | 358,039 | 64% | 8 of 12 | passed |
-
-The second to fourth were run to find the cause of the first's failure. The old and the new code did about equally badly side by side, and the same seed recovered once the machine had more to spare.
-So the machine was starved. Only the fifth began on an idle machine; why two of its rounds did not recover was not looked into.
-
-Later code, with seed 270903:
-
-| Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
-|---|---|---|---|---|---|---|---|
-| 3b68b2f, on 6 cores | 3 min | 14 to 199 | 13% | 127,991 | 22% | 0 of 12 | **failed:** too few recovered |
-| 3b68b2f, on 16 cores | 3 min | 44 to 76 | 6% | 429,451 | 75% | 11 of 12 | passed |
-| f2e8121, on the same 6 cores | 90 s | 37 to 64 | 9% | 78,761 | 27% | 0 of 6 | **failed:** too few recovered |
-
-The last two were run once each, to find the cause of the first's failure. Its six cores were 90% busy. With 16 the same seed used 11.4 cores and recovered, and f2e8121, which once recovered in 10 of 12 rounds,
-failed on six too. So six cores starve the soak. The first reported no doubled or lost order or charge, no wrong answer and no breach of another promise.
-
-At 1d3f474, with seed 271203 on 16 cores, the soak passed: 287,972 orders audited, 77% good answers, and 7 of 8 rounds recovered. Eight of its faults found no target, so its report calls the run invalid as a measurement.
-
-## Has a promise become weaker?
-
-[The promises](../docs/promises.md) at 6e7e29b were compared with those at a99c5b9, and with the list. Three sentences give less than they did.
-
-- A `min` is short of the instances whose rights are on their way to named nodes, if the quota has none to spare. P40 lists no such dip. One instance must end before the other may start, so only breaking the quota or failing the request would avoid it. The request now fails, and the sentence is gone ([J540](bug-j540-named-nodes-take-a-minimums-instances.md)).
-- A lone voter that restarts waits for half of the other nodes. That is [J101](bug-j101-lone-voter-wholly-old.md)'s cost in availability.
-- A dead site's automatic scale-out is reported after 25 to 29 s, and not 25. That is still within P42's 30 s.
-
-## What it does not check
-
-P52, a manifest's `priority`, is not built. A kill drops no unsynced write, so a loss of power is not tested.
-Standby memory, automatic scale-outs and most counts of slots are the nodes' own word. "Held" means only that no breach was seen.
