@@ -372,3 +372,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). [p
 - [pidfd](bug-pidfd-of-a-child.md): a Go server with a child process could not be checkpointed
 - [Reserved addresses](bug-reserved-addresses-not-restored.md): a server that reserved more addresses than the machine has memory could not be restored
 - [Rolling restart](bug-rolling-restart-refused-orders.md): a rolling restart refused orders beside free room
+- [Offers](bug-offers-hid-a-healthy-holder.md): sources that only made offers hid a healthy holder

@@ -96,6 +96,3 @@ Read these first, in this order.
 - [rivals](rivals.md): giving each its best honest shot
 - [link-model](link-model.md): a network for one machine
 - [load-generator](load-generator.md): load that costs little and is never sent twice
-
-## Later decisions
-

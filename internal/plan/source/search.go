@@ -106,7 +106,8 @@ func (m *Machine) advanceSearch(unfed *stripe) {
 	}
 	found := m.count(func(c *conn) bool { return c.found() && !c.stalled })
 	alone := m.count(func(c *conn) bool { return c.role == Bulk && c.planned && !c.stalled }) == 0
-	if needy := found == 0 && (unfed != nil || alone) || found < maxFound && r.slow != ""; !needy {
+	mayAdd := found < maxFound || m.stuck()
+	if needy := found == 0 && (unfed != nil || alone) || mayAdd && r.slow != ""; !needy {
 		m.endRound()
 		return
 	}
@@ -169,8 +170,15 @@ func (m *Machine) judgeFind(c *conn) {
 func (m *Machine) settleForSlow() {
 	if r := &m.search; r.slow != "" {
 		r.slow, r.slowFor, r.backoff = "", 0, min(r.backoff+1, maxBackoff)
+		if m.stuck() {
+			r.backoff = 0
+		}
 	}
 }
+
+// stuck says that nothing comes at all. Sources that only make offers must then not hold back the search for one that delivers.
+// That adds at most one connection a second, until hopelessAfter.
+func (m *Machine) stuck() bool { return m.awake-m.search.progressed >= starveAfter }
 
 func (m *Machine) endRound() {
 	if r := &m.search; r.active {

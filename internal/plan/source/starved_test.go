@@ -52,3 +52,18 @@ func TestImageEntersAStarvedSiteOnce(t *testing.T) {
 		}
 	}
 }
+
+// Several holders answer, and offer what they never send. The one that delivers is asked last.
+func TestFetchPassesOverHoldersThatOnlyOffer(t *testing.T) {
+	const chunks = 600
+	w, idle := newWorld(chunks), []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}
+	for _, name := range idle {
+		w.node(name).rate = 0
+	}
+	w.node("healthy").rate = 1500
+	w.startGroup([]string{"self"}, [][]string{{"a"}}, Config{Holders: func() []string { return append(idle, "healthy") }})
+	w.run(30 * time.Second)
+	if verdict := w.node("self").verdict; verdict != Done {
+		t.Errorf("the verdict is %q:\n%s", verdict, &w.log)
+	}
+}
