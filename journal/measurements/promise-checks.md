@@ -75,6 +75,50 @@ The closed connections that were looked at had been open for 8 to 12 s with no a
 
 The two runs at deb17dd overlapped each other and a run of the 133 reproductions of reviewed bugs, at the same commit. Each of those found the right behaviour at its first try.
 
+## Replicas and renewal
+
+The checker needed no change for `clone:`: it already asked for clones, and none of its warm-ups called a host. A copy was then extended by 15 promises.
+
+| | |
+|---|---|
+| P71 | Every answer has the data of one start of its revision, and all clones of a snapshot have the same start's |
+| P72, P73, P83 | Without `clone:` no instance is a clone. A replica loads its own data, and has its own host name and process id. One is kept warm |
+| P74 | No clone starts from a snapshot older than `max_age` |
+| P75 to P77 | A renewal keeps the revision's number and share, replaces its clones, and loses no request |
+| P78, P79 | One that fails, or whose node dies or freezes, costs time only. `status` reports a failure |
+| P80 | A rollback obeys `max_age`, and says how old the data is |
+| P81, P82 | An instance keeps its memory, and runs its hook once before it serves |
+| P84, P85 | A warm-up calls only `warmup_hosts`, and clones become replicas only if the manifest says so |
+
+Four new functions, in Go and Python, run as replicas and as clones with a `max_age` of 14 or 16 s. Their source gives every start a different table and
+notes when, so the oracle knows from which start each answer has its memory. They tell it when their hook runs, and the Go ones check a history that they keep
+among 256 KB of garbage a request. They run in `renewal` and `replicas`, and under the faults of `faults`, `skew` and `churn-live`, where the source at times
+refuses parents. Eight old scenarios also run as replicas. For a function that is renewed, P53 to P55 go by revision numbers, since its snapshots change by themselves.
+The checkout is now built by `forktree build`, and so has the collector that users get.
+
+| Commit | Scenarios | Seed | Load | Verdict |
+|---|---|---|---|---|
+| 72547ea | `commands`, `runtimes`, with the unchanged checker | 27010001 | about 30 | held: 4,810 requests |
+| a1a916d | `renewal`, `replicas`, `faults` | 27010002 | 16 to 38 | `faults` was judged to **break P69,** wrongly (below). The rest held: 125,208 requests, 37 faults |
+| 588206d | `renewal`, with ten times the `max_age` that the judge believed | 27010003 | 33 to 313 | **broke P74, P76, P78, P79 and P80,** as it was meant to |
+| 588206d | `churn-live`, and the eight as replicas | 27010004 | 33 to 286 | `runtimes` as replicas **broke P63:** 110 of 400 requests got 429. `churn-live` had the same false P69. The rest held: 128,721 requests, 50 faults |
+| 487b136 | `flip`, as clones and as replicas | 27010005 | about 280 | clones held. Replicas **broke P63** 4 times of 4, refusing 9 to 12% |
+| 62e7068 | `flip` as replicas, with a plain release and a rollback added | 27010006 | 136 to 313 | **broke P63** in the same 4 cases. The two new ones held |
+| f2c0ea0 | all 49, four at a time | 27010101 | 12 to 182, median 45 | `flip` and `runtimes` as replicas **broke P63,** as before. All else held: 571,808 requests, 315 faults, 1,207 commands; all finished, the machine never stalled, and the judge noticed all 668 spoilt records. An odd seed's random scenarios do not fence |
+
+**P63 was the product's fault.** With replicas at a full quota, a new canary was made the larger side at once. For 3.0 s, gateways with no instance then refused nearly
+every request, while the other side's instances were mostly idle. That is as long as a replica waits for a spare right before it is replaced, and it was the same
+at every load. `flip` was written to isolate it. e84ce7c is meant to fix it ([slow starts](../decisions/slow-starts.md)), and came after all the runs above.
+
+**The false P69 was the checker's.** Its Go function reads its host name at start-up, of which a deploy rightly warns, and the checker took any warning to mean that a node
+may lag. It now passes over that one, so those deploys count for P55 too.
+
+In the whole run the oldest data at a clone's hook was 15.5 s old for a `max_age` of 16 s, and 13.7 s for 14 s, among 976 clones. A clone of a new start answered 11 to 13 s after
+its renewer was killed, and 14 to 17 s after it froze. In `churn-live` 28 to 49% of the new functions' requests got an error. Its sales need about their whole quota, or twice a lowered
+one, over slow links and under faults, and it judges only that each error is explicit.
+
+Not checked here: that a snapshot holds no connection, clocks and timers in clones, renewal ahead of a scheduled sale, `grace`, replicas of images, and upgrades.
+
 ## The quota
 
 In both records each extra process appeared within 10 ms after a real instance on the same node, and ended before that one was ready. The nodes' events show four instances.
