@@ -116,6 +116,8 @@ may lag. It now passes over that one, so those deploys count for P55 too.
 In the whole run the oldest data at a clone's hook was 15.5 s old for a `max_age` of 16 s, and 13.7 s for 14 s, among 976 clones. A clone of a new start answered 11 to 13 s after
 its renewer was killed, and 14 to 17 s after it froze. In `churn-live` 28 to 49% of the new functions' requests got an error. Its sales need about their whole quota, or twice a lowered
 one, over slow links and under faults, and it judges only that each error is explicit.
+Its two runs also had 230 and 292 answers of `node_lost` while no fault was on, against 3 in `churn`, and over 5,000 `orphaned` events each, mostly for a parent
+taken to be frozen. Renewals may saturate its links of 100 to 400 Mbit/s, and the load was mostly over 100. The cause was not established.
 
 Not checked here: that a snapshot holds no connection, clocks and timers in clones, renewal ahead of a scheduled sale, `grace`, replicas of images, and upgrades.
 
