@@ -60,7 +60,7 @@ The second row also lacks the edits that watched channels and locks, and their s
 A cycle of that clone stops the world for 0.1 to 0.9 ms, and marks for 30 to 55 ms of that machine's clock, in slices, once in 3,700 requests. By then 23 MB of offers have been written to.
 Reading the page map was 1.6% of the worker's time. `PAGEMAP_SCAN` might halve that, but needs Linux 6.7, and was not tried.
 
-`onsale-16 --standby on` was not run with these measurements. It needs all 32 cores, and the machine was never quiet.
+The on-sale with it is in [on-sale-0.3](../measurements/on-sale-0.3.md).
 
 ## Tests
 

@@ -16,6 +16,7 @@ These figures are of the commits that each page names. [docs/performance.md](../
 - [hunt-servers-java-ruby](hunt-servers-java-ruby.md): servers in Java, Ruby, PHP, Perl and Go, as replicas and as clones
 - [changes-in-0.2](changes-in-0.2.md): the full changelog of that release
 - [promise-checks](promise-checks.md): every run of an outside checker
+- [on-sale-0.3](on-sale-0.3.md): the on-sale with the old generation, and with real replicas
 - [changed-tests-0.3](changed-tests-0.3.md): a second reading of the tests that changed for 0.3
 - [checks-of-the-0.3-fixes](checks-of-the-0.3-fixes.md): attempts to break each fix on running nodes
 - [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
