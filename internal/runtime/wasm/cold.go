@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
@@ -30,11 +32,12 @@ func (r *wasmRuntime) Package(
 
 func (w *warmup) pack() (snapshot.Contents, error) {
 	w.progress("starting a trial replica")
-	w.state.Cold.ModuleBytes = int64(len(w.module))
+	packed := zstd.EncodeTo(nil, w.module)
+	w.state.Cold.ModuleBytes = int64(len(packed))
 	if err := w.inNewProcess(w.nextTrial(), w.tryReplica); err != nil {
 		return snapshot.Contents{}, fmt.Errorf("starting a replica: %w", w.secrets().RedactError(err))
 	}
-	return w.contents(bytes.NewReader(w.module))
+	return w.contents(bytes.NewReader(packed))
 }
 
 // tryReplica records what a start takes.
@@ -149,8 +152,10 @@ func readModuleOf(ctx context.Context, img *image.Image) (state wire.State, modu
 	}
 	select {
 	case <-img.Whole():
-		module = make([]byte, state.Cold.ModuleBytes)
-		_, err = img.MemoryFile().ReadAt(module, state.Cold.ModuleOffset)
+		packed := make([]byte, state.Cold.ModuleBytes)
+		if _, err = img.MemoryFile().ReadAt(packed, state.Cold.ModuleOffset); err == nil {
+			module, err = zstd.DecodeTo(nil, packed)
+		}
 	case <-img.Lost():
 	case <-ctx.Done():
 		err = context.Cause(ctx)

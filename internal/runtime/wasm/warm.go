@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image/memfile"
@@ -196,8 +198,9 @@ func (w *warmup) capture(in *instance, deadline time.Time) error {
 	}
 	if w.module != nil {
 		s.Cold.ModuleOffset = (size + moduleAlignment - 1) / moduleAlignment * moduleAlignment
-		s.Cold.ModuleBytes, s.Cold.StartBytes = int64(len(w.module)), size
-		if _, err := w.memory.WriteAt(w.module, s.Cold.ModuleOffset); err != nil {
+		packed := zstd.EncodeTo(nil, w.module) // every node that holds the image holds this too
+		s.Cold.ModuleBytes, s.Cold.StartBytes = int64(len(packed)), size
+		if _, err := w.memory.WriteAt(packed, s.Cold.ModuleOffset); err != nil {
 			return err
 		}
 	}

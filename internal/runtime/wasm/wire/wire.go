@@ -133,7 +133,7 @@ type State struct {
 
 // Cold is what a snapshot holds for replicas.
 type Cold struct {
-	ModuleOffset, ModuleBytes int64 // in the snapshot's memory, after linear memory
+	ModuleOffset, ModuleBytes int64 // compressed, in the snapshot's memory, after linear memory
 
 	StartTime  time.Duration
 	StartBytes int64
