@@ -68,3 +68,6 @@ some buyers, as the columns for 150 Mbit/s show. Beyond that, refusing buyers an
 `TestRandomReleaseSchedules` now counts the limit from the replacement, and checks that no node goes back. It passed 3,000 new seeds from 5200001, once;
 183 of them had an interim revision.
 `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies`, where a copy takes 36 s, is still an expected failure, with 12% lost.
+
+**Judged too early.** `TestCopyInHandIsNamedAndEndsWithARollback` failed in a full run: the node never held a copy in hand. In six traced runs a copy of 25 s had 11.6% after 5 s where 11.3% was
+needed to keep it, since its first seconds bring little. That this was the failure is inferred from the margin. The rate now leaves out the first 2 s. The table above is from before that.

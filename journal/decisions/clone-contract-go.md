@@ -74,3 +74,8 @@ The hello project, with its copy of the old SDK, built unchanged, because the bu
 A new clone now gets one more order, to come to rest. `BenchmarkFirstAnswer` with a waiting process and the 600 MB checkout, run alternately three times at a load of about 50 on 32 cores,
 gave medians of 6.1, 6.4 and 6.1 ms before, and 7.8, 6.0 and 6.3 ms after. That includes the new collector, and not the wait for the sample's work that a node adds.
 That wait is a round trip to the worker, unless the sample starts a call in the background: then each clone is ready only when that has ended, and has what it reloaded.
+
+## The module in a cloned snapshot
+
+Replicas past `max_age` and renewals need the module, so the snapshot has it. Stored as it was, it took the memory of a 24 MB checkout from 33.6 to 47.7 MB on every node that held it.
+The soak's standby memory then held no image at all: 0 were overwritten where c10dbb62 overwrote 19, and `TestShortSoakWithStandby` failed. Compressed, 17 are.

@@ -31,9 +31,11 @@ type transfer[ID comparable] struct {
 	arrived float64
 }
 
-// endsBy reports whether the copy will be whole in time, at its rate so far.
+// endsBy reports whether the copy will be whole in time, at its rate so far. It errs towards yes early on,
+// since a copy takes a moment to get going, and one that is given up is lost for good.
 func (c transfer[ID]) endsBy(now, deadline time.Duration) bool {
-	return now < c.began+judgeAfter || (now-c.began).Seconds() < c.arrived*(deadline-c.began).Seconds()
+	going := c.began + judgeAfter
+	return now <= going || (now-going).Seconds() < c.arrived*(deadline-going).Seconds()
 }
 
 // Replaced says that a release, refresh or renewal has taken the place of the main revision.

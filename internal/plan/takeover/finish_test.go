@@ -121,3 +121,10 @@ func TestInterimRevisionMakesWayOnlyOnANodeWithMemoryForOne(t *testing.T) {
 	r.release(20, 0.6)
 	r.mayStart()
 }
+
+func TestCopyThatTookAMomentToGetGoingIsKept(t *testing.T) {
+	r := newRig(t)
+	r.release(4, 0.08) // at 4% a second, after 2 s of nothing
+	r.at(5, 2, arriving(0.11))
+	r.mayStart(2)
+}
