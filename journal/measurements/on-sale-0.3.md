@@ -23,6 +23,17 @@ With the ticker, p99 went from 166-231 ms to 10-12 ms, and cost from 1.70-1.95 t
 itself, and yet 71 to 92% were lost. About 88 were started, each building its heap on the 32 cores that also serve; presumably they starve the
 instances that are ready, though that was not profiled. Nothing limits starts by idle cores yet.
 
+## At 0222512e
+
+The plain on-sale and the one with a ticker lost nothing in one more run each (p99 10.8 and 10.5 ms). As replicas it lost 91.1%, on a crowded host.
+`make demo` lost 17.3% with modelled cold starts, and nothing with clones. `burst-16`, in turn with c10dbb62:
+
+| c10dbb62 | 0222512e | Waited |
+|---|---|---|
+| 17.7% | 15.6% | 21, 89 |
+| 10.8% | 10.3% | 0, 1 |
+| 12.0% | 10.9% | 3, 0 |
+
 ## Clones' start, before and after the move of packages
 
 Paths decide the order of initialisers, which a worker runs as it starts. e84ce7c2 and 2a153f5b ran in turn on the same machine. No difference shows.
