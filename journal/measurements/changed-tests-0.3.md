@@ -63,3 +63,15 @@ One fault cost capacity. A node whose packages or kernel had been upgraded could
 could then fit that node alone, with no command given. Such a node now goes last (`TestNodeThatCannotRunASnapshotIsTheLastToRenewIt`). This is not
 the whole kind: a node with a later CRIU still fits the old snapshot, and an unfit node still steps in if the others fail. Closing it takes
 asking the other nodes about the new snapshot before it is published.
+
+## A second reading, at 0222512
+
+These were read against their old versions, and not run.
+
+| Change | Verdict |
+|---|---|
+| `TestProductionNodeHasNoFaultHook`, in 2c904dd and ec80f71 | Stricter. It lists the imports of the whole program, not only of `cli`, and searches all the folders that it did and more. A missing folder fails it. |
+| `test/layers`, in ec80f71 | The checks of I/O and of etcd cover the same packages. That the product links no lab and no test kit is new. |
+| Its `TestImportsPointDown` | **Not as strict in every pair.** The check is the same, but the order is another. `catalog` and `connlimit` rose into `control`, so they may now import `serve`, and `catalog` the runtimes. `mesh`, `wallclock` and `metrics` sank, so `memory` and the runtimes may import them. None of those imports exists in `catalog` or `memory`. In return nothing below `control` may import the catalog, and `mesh` may not import the gateway. `testenv` keeps its place at the bottom. |
+| `TestLargeObjectsGetTheRoomThatGarbageHolds` | Unchanged since c8d5bd1 added it, as are its limit and its guest's `garbage` command. |
+| `TestRandomReleaseSchedules`, in 9031413 | Stricter. Its schedules, seeds and limit are the same. The time now starts when a node hears of the release, which is never later than before. No node may start an older revision, and some run must meet an interim one. |

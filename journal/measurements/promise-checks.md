@@ -105,19 +105,32 @@ The checkout is now built by `forktree build`, and so has the collector that use
 | 487b136 | `flip`, as clones and as replicas | 27010005 | about 280 | clones held. Replicas **broke P63** 4 times of 4, refusing 9 to 12% |
 | 62e7068 | `flip` as replicas, with a plain release and a rollback added | 27010006 | 136 to 313 | **broke P63** in the same 4 cases. The two new ones held |
 | f2c0ea0 | all 49, four at a time | 27010101 | 12 to 182, median 45 | `flip` and `runtimes` as replicas **broke P63,** as before. All else held: 571,808 requests, 315 faults, 1,207 commands; all finished, the machine never stalled, and the judge noticed all 668 spoilt records. An odd seed's random scenarios do not fence |
+| 0222512 | all 49, six at a time | 27010202 | 13 to 201, median 36 | the run **failed:** `skew` was judged to **break P69,** wrongly (below). The judge passed all else, P63 too: 565,930 requests, 342 faults, 1,184 commands; all finished, the machine never stalled, and it noticed all 668 spoilt records. It excuses P46 near a cut: `churn` powered off two nodes that had sold 1 and 49 times in their last 2 s, each 6 s into a cut from all other nodes. That is J7, and outside what the promise now assumes. P52 and P70 were not exercised |
 
 **P63 was the product's fault.** With replicas at a full quota, a new canary was made the larger side at once. For 3.0 s, gateways with no instance then refused nearly
 every request, while the other side's instances were mostly idle. That is as long as a replica waits for a spare right before it is replaced, and it was the same
-at every load. `flip` was written to isolate it. e84ce7c is meant to fix it ([slow starts](../decisions/slow-starts.md)), and came after all the runs above.
+at every load. `flip` was written to isolate it. e84ce7c is meant to fix it ([slow starts](../decisions/slow-starts.md)), and came after all the runs above but the last, in which both scenarios held.
 
 **The false P69 was the checker's.** Its Go function reads its host name at start-up, of which a deploy rightly warns, and the checker took any warning to mean that a node
 may lag. It now passes over that one, so those deploys count for P55 too.
 
-In the whole run the oldest data at a clone's hook was 15.5 s old for a `max_age` of 16 s, and 13.7 s for 14 s, among 976 clones. A clone of a new start answered 11 to 13 s after
+The last run met the same fault with another warning. Two of the eight deploys that end `skew` succeeded, and said that their snapshots had taken 10.4 s, over half of `max_age`.
+That was true: six clusters left the cores 0.4% idle then, and the other six deploys took 9 to 14 s. Afterwards all eight nodes answered from renewals of the two new revisions, and both quotas
+were filled. The checker was not changed, and the scenario was not run again.
+
+In the whole run at f2c0ea0 the oldest data at a clone's hook was 15.5 s old for a `max_age` of 16 s, and 13.7 s for 14 s, among 976 clones. A clone of a new start answered 11 to 13 s after
 its renewer was killed, and 14 to 17 s after it froze. In `churn-live` 28 to 49% of the new functions' requests got an error. Its sales need about their whole quota, or twice a lowered
 one, over slow links and under faults, and it judges only that each error is explicit.
 Its two runs also had 230 and 292 answers of `node_lost` while no fault was on, against 3 in `churn`, and over 5,000 `orphaned` events each, mostly for a parent
-taken to be frozen. Renewals may saturate its links of 100 to 400 Mbit/s, and the load was mostly over 100. The cause was not established.
+taken to be frozen. The load was mostly over 100.
+
+**Those follow copies that fill the slowest links.** The checker limits what reaches each node to 100, 200 or 400 Mbit/s, with a queue of 30 ms. At 0222512 the queues' counters were read during `churn-live`,
+which had 288 such answers among 35,857 requests with no fault on. One of the three slowest links was full in most spans of 8 s, and then dropped 4 to 23% of its packets. Over the run those three dropped
+5 to 12%, and the fastest 0.3 to 0.5%. Their nodes logged 88% of the `orphaned` events with no fault on, and 89% at f2c0ea0: 200 ms of silence makes a parent `frozen`.
+Forwarded requests share those links. At f2c0ea0, of 308 such answers by a count that ends each fault where the record does, 100 came exactly at the call's time limit. Nearly all the others came in batches
+that ended within 3 ms, as when a connection is closed after 2 s of silence. 143 came from one gateway on a slowest link, and 106 from another in its site.
+That the lost packets stall those connections is inferred: none was traced, and no run without the limits was made. Busy cores may add to it, and `churn` had 60 at 0222512.
+Each was an explicit error, so no promise was broken. But copies that fill a link can fail requests between healthy nodes.
 
 Not checked here: that a snapshot holds no connection, clocks and timers in clones, renewal ahead of a scheduled sale, `grace`, replicas of images, and upgrades.
 
