@@ -75,3 +75,5 @@ These were read against their old versions, and not run.
 | Its `TestImportsPointDown` | **Not as strict in every pair.** The check is the same, but the order is another. `catalog` and `connlimit` rose into `control`, so they may now import `serve`, and `catalog` the runtimes. `mesh`, `wallclock` and `metrics` sank, so `memory` and the runtimes may import them. None of those imports exists in `catalog` or `memory`. In return nothing below `control` may import the catalog, and `mesh` may not import the gateway. `testenv` keeps its place at the bottom. |
 | `TestLargeObjectsGetTheRoomThatGarbageHolds` | Unchanged since c8d5bd1 added it, as are its limit and its guest's `garbage` command. |
 | `TestRandomReleaseSchedules`, in 9031413 | Stricter. Its schedules, seeds and limit are the same. The time now starts when a node hears of the release, which is never later than before. No node may start an older revision, and some run must meet an interim one. |
+
+`TestImportsPointDownWithinAndAcrossGroups` now bars those pairs of the layers again.

@@ -66,6 +66,34 @@ func TestImportsPointDown(t *testing.T) {
 	}
 }
 
+// Some packages sit higher or lower than their group.
+func TestImportsPointDownWithinAndAcrossGroups(t *testing.T) {
+	aboveRequests := []string{"control/api", "control/publish", "control/fence", "control/web", "peer/wallclock", "telemetry/metrics"}
+	aboveRuntimes := append([]string{"serve", "peer/mesh"}, aboveRequests...)
+	barred := map[string][]string{
+		"serve":             aboveRequests,
+		"peer/mesh":         aboveRequests,
+		"runtime":           aboveRuntimes,
+		"control/connlimit": aboveRuntimes,
+		"control/catalog":   append([]string{"runtime", "control/connlimit"}, aboveRuntimes...),
+		"memory":            aboveRuntimes,
+		"peer/transport":    aboveRuntimes,
+		"peer/identity":     aboveRuntimes,
+		"peer/linkmodel":    aboveRuntimes,
+		"peer/lobby":        aboveRuntimes,
+		"plan":              aboveRuntimes,
+	}
+	for path, imported := range imports(t) {
+		for importer, above := range barred {
+			for _, other := range imported {
+				if under(path, "internal/"+importer) && slices.ContainsFunc(above, func(name string) bool { return under(other, "internal/"+name) }) {
+					t.Errorf("%s imports %s, which is above it", path, other)
+				}
+			}
+		}
+	}
+}
+
 func TestProductLinksNoLabAndNoTestKit(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", module+"cmd/forktree").Output()
 	linked := strings.Fields(strings.ReplaceAll(string(out), module, "./"))
