@@ -77,3 +77,15 @@ No quick one was refused in those. The slow ones that were served waited up to 0
 | J264 | A replica's secret could not be read by the machine's account of the same number, and its clones were refused |
 
 **Not tried.** J151, because 0.1 cannot checkpoint a server on that machine. J340, J161, J978, a node of 0.2 that is kept out, an external etcd's checksums, and slow requests to Go functions.
+
+## The remaining fixes, at c20b75b1
+
+Each was tried once on running nodes. No answer had wrong data. What failed here is still open.
+
+- **J978** held in 7 of 8 cases. The hold was lost when all nodes were killed 3 s after the voters returned, probably before the lead's second look.
+- **J975, J977.** All 20 starts of c10dbb62 ended within 2.2 s, and upgraded gateways lost 0 of 15,144 requests. But in that moment an old gateway gave 404
+  for a new function 11 times. With a whole site kept out, `status` also called the fleet split.
+- **J161.** Copies took 20 to 40 s, so the milder range was not reached. One run lost none of 36,836 requests, and another 230 of 30,744.
+- **J340 is not closed.** A cloned Python server of 200 MB freed snapshot memory and forked on each request. With one thread, 17 of 2,400 requests got 502.
+  With three threads calling `MADV_DONTNEED` or unmapping while one forked, 299 and 228 of 2,280 did. `share_memory: false` did not avoid it. The cause is unknown.
+- **Ignore files do not apply to Go functions.** `//go:embed static/*` shipped and served `static/.env`, though an ignore file listed it.
