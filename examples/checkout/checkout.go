@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/sdk"
@@ -32,12 +33,13 @@ type order struct {
 	Venue      string
 }
 
-// buffer and versions are reused, which is safe because an instance has one
-// request at a time.
-var (
+// A workspace is what one checkout needs while it is open. They are reused, to make less garbage.
+type workspace struct {
 	buffer   bytes.Buffer
 	versions []uint64
-)
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // extras follow each sale. Files with build tags add them, so that the plain
 // checkout carries none of their code.
@@ -50,12 +52,15 @@ func now() time.Duration { return time.Since(started) }
 
 func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 	done := now() + s.serviceTime()
-	c, err := readCart(r)
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	buffer := &space.buffer
+	c, err := readCart(r, buffer)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	o := s.sell(c)
+	o := s.sell(c, space)
 	for _, extra := range extras {
 		if err := extra(s, r, o); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -63,7 +68,7 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	buffer.Reset()
-	if err := s.receipt.Execute(&buffer, o); err != nil {
+	if err := s.receipt.Execute(buffer, o); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
@@ -95,16 +100,14 @@ func (o *order) appendJSON(dst, receipt []byte) []byte {
 // late, so each is cut short by as much as the last one was late.
 func (s *shop) waitUntil(done time.Duration) {
 	const mostMadeUp = 250 * time.Microsecond // more than this is a busy machine, which should show
-	done -= s.overslept
+	done -= time.Duration(s.overslept.Swap(0))
 	if left := done - now(); left > 0 {
 		sdk.Block(left)
-		s.overslept = min(now()-done, mostMadeUp)
-	} else {
-		s.overslept = 0
+		s.overslept.Store(int64(min(now()-done, mostMadeUp)))
 	}
 }
 
-func readCart(r *http.Request) (cart, error) {
+func readCart(r *http.Request, buffer *bytes.Buffer) (cart, error) {
 	c := cart{Quantity: 1}
 	buffer.Reset()
 	_, err := buffer.ReadFrom(r.Body)
@@ -120,15 +123,15 @@ func readCart(r *http.Request) (cart, error) {
 	return c, err
 }
 
-func (s *shop) sell(c cart) *order {
+func (s *shop) sell(c cart, space *workspace) *order {
 	i, state := c.Key%s.offers, mix(c.Key)
 	first, size := s.showOf(i)
-	versions = slices.Grow(versions[:0], int(s.lookups))[:s.lookups]
+	space.versions = slices.Grow(space.versions[:0], int(s.lookups))[:s.lookups]
 	o := &order{
 		Key:      c.Key,
 		Quantity: c.Quantity,
 		Order:    string(appendHex(make([]byte, 0, 32), rand.Uint64(), rand.Uint64())),
-		Versions: versions,
+		Versions: space.versions,
 		Venue:    s.find(i).venue.name,
 	}
 	for n := range o.Versions {
@@ -141,7 +144,7 @@ func (s *shop) sell(c cart) *order {
 	o.Digest = state
 	for range s.writes {
 		state = mix(state)
-		s.find(first + state%size).sold += c.Quantity
+		s.find(first + state%size).sold.Add(c.Quantity)
 	}
 	return o
 }

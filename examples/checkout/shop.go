@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"text/template"
-	"time"
 )
 
 const (
@@ -24,7 +24,7 @@ type offer struct {
 	venue      *venue
 	priceCents uint64
 	version    uint64
-	sold       uint64
+	sold       atomic.Uint64
 	seal       string // random bytes, as keys and signatures are
 	terms      string // text
 }
@@ -33,7 +33,7 @@ type shop struct {
 	settings
 	bySKU     map[string]*offer
 	receipt   *template.Template
-	overslept time.Duration
+	overslept atomic.Int64 // nanoseconds
 }
 
 func newShop(settings settings) *shop {

@@ -24,7 +24,6 @@ import (
 	"github.com/forktree/forktree/internal/lab/power"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/peer/linkmodel"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -34,8 +33,6 @@ type Options struct {
 	Scenario *scenario.Scenario
 	Policy   policy.Policy
 	Standby  policy.Standby
-	// Runtime picks the example that is deployed. The default is WebAssembly.
-	Runtime policy.Runtime
 	// Extras are given to every function. They need WebAssembly.
 	Extras backoffice.Extras
 	// Checkout is the root of forktree's source; see FindCheckout.
@@ -62,8 +59,7 @@ type run struct {
 	scratch string
 	undo    []func() // in the order of set-up
 
-	example  manifest.Function
-	artifact []byte
+	examples Examples
 	decider  string // the program, if the policy needs it
 
 	office   *backoffice.Office

@@ -4,13 +4,40 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"path/filepath"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/forktree/forktree/internal/lab/debimage"
+	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/artifact"
 )
+
+// An Example is one version of the checkout, ready to deploy.
+type Example struct {
+	Manifest manifest.Function
+	Artifact []byte
+}
+
+// Examples are the versions that a scenario needs.
+type Examples map[scenario.Runtime]*Example
+
+// BuildExamples takes the folder of the Go checkout, and finds the others beside it.
+func BuildExamples(ctx context.Context, s *scenario.Scenario, dir string, tags ...string) (Examples, error) {
+	examples := Examples{}
+	builds, ctx := errgroup.WithContext(ctx)
+	for _, runtime := range s.Runtimes() {
+		e := new(Example)
+		examples[runtime] = e
+		builds.Go(func() (err error) {
+			e.Manifest, e.Artifact, err = Build(ctx, runtime.Folder(filepath.Clean(dir)), tags...)
+			return err
+		})
+	}
+	return examples, builds.Wait()
+}
 
 // Build returns the manifest of the checkout in a folder, and what its deploy sends. A server
 // becomes a container image of its built folder and its language. The tags are Go's.

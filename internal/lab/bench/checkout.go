@@ -37,7 +37,7 @@ func FindCheckout(hints ...string) (string, error) {
 func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, dataVersion int) manifest.Function {
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
-	fn.Concurrency = 0 // in a scenario a request holds its instance
+	fn.Concurrency = f.Concurrency
 	if fn.Runtime == manifest.RuntimeProcess && dataVersion > 1 {
 		fn.WarmupRequests = int(longestWarmup / max(f.Service, time.Millisecond))
 	}

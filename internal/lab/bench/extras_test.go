@@ -28,7 +28,7 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 	o := options(t, "spike", policy.Default)
 	o.Extras = backoffice.Extras{backoffice.Payments}
 	o.spoil = func(r *run) {
-		r.example.Sample.Header[abi.SampleHeader] = []string{"0"}
+		r.examples[""].Manifest.Sample.Header[abi.SampleHeader] = []string{"0"}
 		_, err := r.office.Database.Exec(t.Context(), `
 			CREATE FUNCTION spoil() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 				IF NEW.buyer LIKE '%1' THEN RETURN NULL; END IF;

@@ -47,7 +47,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	r.undo = append(r.undo, r.office.Close)
 
-	r.console.step("starting %d nodes in %d sites, and building %s", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites), r.Runtime.Folder(example))
+	r.console.step("starting %d nodes in %d sites, and building the checkout", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites))
 	both, bothCtx := errgroup.WithContext(ctx)
 	both.Go(func() error { return r.build(bothCtx) })
 	both.Go(func() error { return r.startCluster(bothCtx) })
@@ -73,8 +73,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 }
 
 func (r *run) build(ctx context.Context) (err error) {
-	dir := filepath.Join(r.Checkout, r.Runtime.Folder(example))
-	if r.example, r.artifact, err = Build(ctx, dir, r.Extras.BuildTags()...); err != nil {
+	dir := filepath.Join(r.Checkout, example)
+	if r.examples, err = BuildExamples(ctx, r.Scenario, dir, r.Extras.BuildTags()...); err != nil {
 		return err
 	}
 	if r.Policy.Knative {
@@ -184,11 +184,11 @@ func (r *run) deploy(ctx context.Context, f scenario.Function, prefer ...string)
 	version := r.versions[f.Name]
 	r.mu.Unlock()
 
-	fn := Configure(r.example, r.Scenario, f, version)
+	fn := Configure(r.examples[f.Runtime].Manifest, r.Scenario, f, version)
 	r.office.Configure(&fn)
 	r.Policy.Configure(&fn)
 	began := time.Now()
-	published, err := r.cluster.Client(prefer...).Deploy(ctx, fn, r.artifact, nil)
+	published, err := r.cluster.Client(prefer...).Deploy(ctx, fn, r.examples[f.Runtime].Artifact, nil)
 	r.judge.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	if err != nil {
 		return nil, err

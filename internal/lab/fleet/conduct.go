@@ -37,7 +37,10 @@ func (m *machine) cluster(prefer int) *client.Client {
 
 // conductSetUp brings the fleet to the state in which the scenario begins, as
 // bench does, and announces the start.
-func (m *machine) conductSetUp(ctx context.Context) error {
+func (m *machine) conductSetUp(ctx context.Context) (err error) {
+	if m.examples, err = bench.BuildExamples(ctx, m.Scenario, m.Example); err != nil {
+		return err
+	}
 	var publishers [][]string
 	for i, node := range m.Scenario.Fleet.SpreadNodes(len(m.Scenario.Functions)) {
 		published, err := m.deploy(ctx, m.Scenario.Functions[i], node)
@@ -62,7 +65,7 @@ func (m *machine) conductSetUp(ctx context.Context) error {
 		m.awaitRest(ctx, 0, restPatience)
 	}
 	pin.Id, pin.Within = startID, durationpb.New(m.Lead)
-	_, err := m.cluster(0).Scale(ctx, pin)
+	_, err = m.cluster(0).Scale(ctx, pin)
 	return err
 }
 
@@ -86,19 +89,15 @@ func (m *machine) pin(ctx context.Context, request *apiv1.ScaleRequest) error {
 
 // deploy publishes the function with data that it has not had before.
 func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*apiv1.Function, error) {
-	example, built, err := bench.Build(ctx, m.Example)
-	if err != nil {
-		return nil, err
-	}
 	m.mu.Lock()
 	m.versions[f.Name]++
 	version := m.versions[f.Name]
 	m.mu.Unlock()
 
 	began := time.Now()
-	fn := bench.Configure(example, m.Scenario, f, version)
+	fn := bench.Configure(m.examples[f.Runtime].Manifest, m.Scenario, f, version)
 	m.Policy.Configure(&fn)
-	published, err := m.cluster(node).Deploy(ctx, fn, built, nil)
+	published, err := m.cluster(node).Deploy(ctx, fn, m.examples[f.Runtime].Artifact, nil)
 	m.checker.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	if err != nil {
 		return nil, err

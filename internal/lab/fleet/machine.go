@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
@@ -78,6 +79,7 @@ type machine struct {
 	process  *nodeProcess // nil without a node
 	switches *labnode.Switches
 	checker  *check.Checker
+	examples bench.Examples // if it conducts
 	cpu      host.CPUMeter
 	bare     int64 // the bytes that the node held before the first deploy
 	clock    fleetClock

@@ -2,6 +2,7 @@ package labcli
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,12 +52,12 @@ func extrasFlag(cmd *cobra.Command, extras *[]string, defaults ...string) {
 }
 
 func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
-	o := bench.Options{Standby: flags.standby, Runtime: flags.runtime, Extras: flags.extras, Progress: cmd.ErrOrStderr()}
-	if o.Runtime.IsServer() && len(o.Extras) > 0 {
-		return errors.New("--extras is only for --runtime wasm")
-	}
+	o := bench.Options{Standby: flags.standby, Extras: flags.extras, Progress: cmd.ErrOrStderr()}
 	if o.Scenario, o.Policy, err = flags.resolve(cmd, path); err != nil {
 		return err
+	}
+	if len(o.Extras) > 0 && slices.ContainsFunc(o.Scenario.Runtimes(), scenario.Runtime.IsServer) {
+		return errors.New("--extras is only for --runtime wasm")
 	}
 	o.Out = flags.out
 	if p := flags.profile; len(p) == 2 && 0 <= p[0] && p[0] < p[1] && p[1] <= o.Scenario.Duration().Seconds() {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -134,9 +133,7 @@ machine without --host has no node.`,
 			if o.Scenario, o.Layout, o.Node, err = where.resolve(cmd, args[0]); err != nil {
 				return err
 			}
-			if o.Standby = trial.standby; o.Example != "" {
-				o.Example = trial.runtime.Folder(filepath.Clean(o.Example))
-			}
+			o.Standby = trial.standby
 			if o.Policy, err = trial.apply(cmd, o.Scenario); err != nil {
 				return err
 			}
@@ -159,7 +156,7 @@ machine without --host has no node.`,
 	flags.StringVar(&o.Data, "data", "", "a new folder, for the node's data and log")
 	trial.register(cmd)
 	flags.StringVar(&share, "load", "own", "the traffic to offer: own (the node's), none, or `PART/PARTS` of the whole fleet's, from 0")
-	flags.StringVar(&o.Example, "conduct", "", "conduct the run, deploying the checkout example in this `folder`, or the one beside it that --runtime names")
+	flags.StringVar(&o.Example, "conduct", "", "conduct the run, deploying the checkout example in this `folder`, or the one beside it of a function's runtime")
 	flags.DurationVar(&o.Patience, "patience", 5*time.Minute, "how long to wait for the start time")
 	flags.DurationVar(&o.Lead, "lead", 8*time.Second, "the notice that the conductor gives of the start, up to 25s")
 	flags.DurationVar(&o.Settle, "settle", scenario.Settle, "how long the run lasts after its traffic; the same on all machines")

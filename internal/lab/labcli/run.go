@@ -1,6 +1,7 @@
 package labcli
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -22,23 +23,32 @@ type runFlags struct {
 
 // trialFlags choose among the ways to run one scenario, on any test bed.
 type trialFlags struct {
-	policy  string
-	standby policy.Standby
-	runtime policy.Runtime
-	seed    uint64
+	policy      string
+	standby     policy.Standby
+	runtime     scenario.Runtime
+	concurrency int
+	seed        uint64
 }
 
 func (f *trialFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.policy, "policy", policy.Default, "how to meet the load")
 	cmd.Flags().Var(&f.standby, "standby", "what idle nodes hold at the start: on (as shipped), evicted (touched memory alone) or off (nothing)")
-	cmd.Flags().Var(&f.runtime, "runtime", "which checkout runs: wasm, or the ordinary server in node or java")
+	cmd.Flags().Var(&f.runtime, "runtime", "the checkout of functions that name none: wasm, or the ordinary server in node or java")
+	cmd.Flags().IntVar(&f.concurrency, "concurrency", 0, "requests that an instance of any function takes at once (default: the scenario's)")
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
 }
 
-// apply gives the scenario its seed, and returns the policy.
+// apply changes the scenario as the flags say, and returns the policy.
 func (f *trialFlags) apply(cmd *cobra.Command, s *scenario.Scenario) (policy.Policy, error) {
 	if cmd.Flags().Changed("seed") {
 		s.Seed = f.seed
+	}
+	if cmd.Flags().Changed("concurrency") && (f.concurrency < 1 || f.concurrency > scenario.MaxConcurrency) {
+		return policy.Policy{}, fmt.Errorf("--concurrency must be from 1 to %d", scenario.MaxConcurrency)
+	}
+	for i := range s.Functions {
+		fn := &s.Functions[i]
+		fn.Runtime, fn.Concurrency = cmp.Or(fn.Runtime, f.runtime), cmp.Or(f.concurrency, fn.Concurrency)
 	}
 	return policy.Named(f.policy)
 }

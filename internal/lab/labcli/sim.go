@@ -65,8 +65,7 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 	if o.Costs, err = loadCosts(flags); err != nil {
 		return err
 	}
-	o.Costs = o.Costs.For(flags.runtime)
-	if err := o.Costs.Write(filepath.Join(flags.out, "costs.yaml")); err != nil {
+	if err := o.Costs.For(flags.runtime).Write(filepath.Join(flags.out, "costs.yaml")); err != nil {
 		return err
 	}
 	if o.Policy.Knative {

@@ -28,6 +28,9 @@ const (
 	maxMbit      = 1e8
 )
 
+// MaxConcurrency is the most that a manifest allows.
+const MaxConcurrency = 1024
+
 // Load reads a scenario file. A mistake in it is an *Error.
 func Load(path string) (*Scenario, error) {
 	data, err := os.ReadFile(path)
@@ -167,10 +170,11 @@ var functionName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 func parseFunction(v value, fleet Fleet) Function {
 	v.name = "a function"
-	v.mapping("name", "heap_mb", "incompressible", "working_set", "cold_start_s", "service_ms", "service_p99_ms",
+	v.mapping("name", "runtime", "concurrency", "heap_mb", "incompressible", "working_set", "cold_start_s", "service_ms", "service_p99_ms",
 		"lookups", "writes", "request_kb", "quota", "start", "traffic")
 	f := Function{
 		Name:           v.key("name").required().text(""),
+		Concurrency:    v.key("concurrency").integer(0, 1, MaxConcurrency),
 		HeapMB:         v.key("heap_mb").required().integer(1, 1, 1<<20),
 		Incompressible: v.key("incompressible").number(0.3, 0, 1),
 		WorkingSet:     v.key("working_set").number(1, 0.0001, 1),
@@ -182,6 +186,11 @@ func parseFunction(v value, fleet Fleet) Function {
 		RequestKB:      v.key("request_kb").number(0, 0, 16<<10),
 		Quota:          v.key("quota").required().integer(1, 1, maxInstances),
 		Traffic:        parseTraffic(v.key("traffic").required()),
+	}
+	if runtime := v.key("runtime"); runtime.present() {
+		if err := f.Runtime.Set(runtime.text("")); err != nil {
+			runtime.failf("there is no runtime %q; %v", f.Runtime, err)
+		}
 	}
 	if !functionName.MatchString(f.Name) {
 		v.key("name").failf("name must be up to 63 lower-case letters, digits and inner dashes, starting with a letter, not %q", f.Name)

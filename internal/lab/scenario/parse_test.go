@@ -120,6 +120,8 @@ func TestMistakesNameFileAndLine(t *testing.T) {
 		{"service_ms: 3", "service_ms: .nan", "8: service_ms must be a number"},
 		{"service_ms: 3", "service_ms: 3\n    service_p99_ms: 2", "9: service_p99_ms must be from"},
 		{"quota: 20", "quota: 3", "10: start asks for more instances than the quota"},
+		{"quota: 20", "quota: 20\n    concurrency: 0", "10: concurrency must be a whole number from 1 to 1024"},
+		{"quota: 20", "quota: 20\n    runtime: perl", `10: there is no runtime "perl"`},
 		{"4, where: spread", "17, where: publishers", "10: the two publishers have room for only 16"},
 		{"[2, 2]", "[1, 1]\n  instances_per_node: 1", "11: the fleet has room for 2 fewer"},
 		{"spread", "here", "10: where must be one of"},

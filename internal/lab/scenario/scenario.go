@@ -49,6 +49,8 @@ type Fleet struct {
 // A Function is one deployment of the checkout example, and its traffic.
 type Function struct {
 	Name           string
+	Runtime        Runtime // empty leaves it to the command line
+	Concurrency    int     // requests that an instance takes at once; 0 means 1
 	HeapMB         int
 	Incompressible float64 // share of the heap that is random bytes
 	WorkingSet     float64 // share of the records that make up one show; 0 means 1
@@ -65,6 +67,9 @@ type Function struct {
 
 // ShowShare is the share of the records that lookups stay within, between two moves of the hot set.
 func (f Function) ShowShare() float64 { return cmp.Or(f.WorkingSet, 1) }
+
+// Lanes is how many requests an instance takes at once.
+func (f Function) Lanes() int { return max(f.Concurrency, 1) }
 
 // Start says which instances run before the traffic begins.
 type Start struct {

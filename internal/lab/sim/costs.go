@@ -12,7 +12,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
 // Costs are all that the simulator assumes of hardware and of the code that it
@@ -249,13 +249,13 @@ func (c Costs) validate() error {
 
 // For returns the costs with those of an ordinary server's clones in place of WebAssembly's.
 // journal/decisions/fast-clones.md says where each figure was measured.
-func (c Costs) For(runtime policy.Runtime) Costs {
+func (c Costs) For(runtime scenario.Runtime) Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	switch runtime {
-	case policy.RuntimeNode:
+	case scenario.RuntimeNode:
 		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 45*ms, 90*ms, 1500*us, 800*us
 		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks = 70, 240, 1, 450
-	case policy.RuntimeJava:
+	case scenario.RuntimeJava:
 		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 75*ms, 130*ms, 2500*us, 900*us
 		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks = 130, 420, 4, 600
 	default:

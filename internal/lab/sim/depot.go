@@ -205,7 +205,9 @@ func (n *node) memory() (free, idle float64) {
 	if limit := n.Scenario.Fleet.NodeMemoryMB; limit > 0 && !n.Policy.Staged {
 		free = float64(limit) * 1e6
 	}
-	free -= float64(n.Scenario.Fleet.InstancesPerNode-n.freeRoom) * n.Costs.PrivateMB * 1e6
+	for _, d := range n.deployments {
+		free -= float64(len(d.instances)) * d.fn.costs.PrivateMB * 1e6
+	}
 	for _, img := range n.images {
 		if free -= img.snapshot.memoryBytes; img.idle() {
 			idle += img.snapshot.memoryBytes
@@ -248,7 +250,7 @@ func (s imageSize) hotRun(rank int) int { return min(s.codeRuns+rank/runChunks, 
 func (img *image) drawSpot(hotLeft int) *spot {
 	n, s := img.node, img.snapshot
 	if hotLeft > 0 {
-		rank := n.Costs.HotChunks - hotLeft
+		rank := img.snapshot.fn.costs.HotChunks - hotLeft
 		return &spot{run: s.hotRun(rank), hot: rank + 1}
 	}
 	return &spot{run: n.drawChunk(s) / runChunks}

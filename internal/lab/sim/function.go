@@ -17,6 +17,7 @@ type function struct {
 	scenario.Function
 	world *world
 	index int
+	costs Costs // of its runtime
 
 	// What the ledger holds.
 	published *snapshot
@@ -53,7 +54,7 @@ func (f *function) newSnapshot() *snapshot {
 	w := f.world
 	f.versions++
 	s := &snapshot{
-		imageSize: w.Costs.sizeOf(f.Function), id: fmt.Sprint(f.Name, "-", f.versions), version: f.versions, fn: f,
+		imageSize: f.costs.sizeOf(f.Function), id: fmt.Sprint(f.Name, "-", f.versions), version: f.versions, fn: f,
 		intoSite: make([]float64, len(w.sites)), outOfNode: make([]float64, len(w.machines)),
 	}
 	w.snapshots = append(w.snapshots, s)

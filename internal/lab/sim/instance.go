@@ -27,18 +27,26 @@ type instance struct {
 	retiredFor    string
 	withdrawn     string // why it is to be retired as soon as it has started
 	frozen        bool
-	overdue       bool // its next step came while it was frozen
 	runs          int
 	samples       int // run on a whole image
+	hot           int // chunks that its first run has yet to touch
 
-	// The run in progress. Its job is nil if it is the sample.
-	job          *visit
-	began        time.Duration
-	beganWhole   bool
-	hot, lookups int           // chunks still to touch
-	touching     *spot         // the one that it is waiting for
-	faultEnds    time.Duration // when the lazy link will have brought that, if it has been asked
-	finishing    bool
+	lanes []*lane // those that have been needed so far
+	busy  int
+}
+
+// A lane runs one of an instance's requests at a time.
+type lane struct {
+	*instance
+	inUse      bool
+	overdue    bool   // its next step came while the instance was frozen
+	job        *visit // nil for the sample
+	began      time.Duration
+	beganWhole bool
+	lookups    int           // chunks still to touch
+	touching   *spot         // the one that it is waiting for
+	faultEnds  time.Duration // when the lazy link will have brought that, if it has been asked
+	finishing  bool
 }
 
 func (d *deployment) fork() {
@@ -65,7 +73,7 @@ func (d *deployment) fork() {
 	in.wholeAtBirth = in.image.whole
 	d.after(d.cloneTime(), func() {
 		if !in.killed {
-			in.hot = d.Costs.HotChunks
+			in.hot = d.fn.costs.HotChunks
 			in.begin(nil)
 		}
 	})
@@ -76,78 +84,101 @@ func (d *deployment) cloneTime() time.Duration {
 	if d.Policy.Cold && d.now >= d.zero {
 		return d.fn.ColdStart
 	}
-	d.spawnedAt = max(d.spawnedAt, d.now) + d.Costs.Spawn + d.compute(d.machine, d.Costs.ForkCPU, forkWakes)
-	d.blankAt = append(d.blankAt, d.spawnedAt)
-	wait := max(0, d.blankAt[0]-d.now)
-	d.blankAt = d.blankAt[1:]
-	return wait + d.Costs.Fork + d.compute(d.machine, 0, forkWakes)
+	costs := &d.fn.costs
+	b := d.blanks[costs.Servers]
+	if b == nil {
+		b = &blanks{readyAt: make([]time.Duration, costs.Waiting)}
+		d.blanks[costs.Servers] = b
+	}
+	b.spawnedAt = max(b.spawnedAt, d.now) + costs.Spawn + d.compute(d.machine, costs.ForkCPU, forkWakes)
+	b.readyAt = append(b.readyAt, b.spawnedAt)
+	wait := max(0, b.readyAt[0]-d.now)
+	b.readyAt = b.readyAt[1:]
+	return wait + costs.Fork + d.compute(d.machine, 0, forkWakes)
+}
+
+// blanks are a node's waiting processes of one kind.
+type blanks struct {
+	readyAt   []time.Duration
+	spawnedAt time.Duration
+}
+
+func (in *instance) takeLane() *lane {
+	at := slices.IndexFunc(in.lanes, func(l *lane) bool { return !l.inUse })
+	if at < 0 {
+		at, in.lanes = len(in.lanes), append(in.lanes, &lane{instance: in})
+	}
+	in.busy++
+	in.lanes[at].inUse = true
+	return in.lanes[at]
 }
 
 // begin starts a request, or with nil the sample.
 func (in *instance) begin(v *visit) {
-	d := in.pool
-	in.job, in.began, in.beganWhole, in.lookups = v, d.now, in.image.whole, d.fn.Lookups
+	d, l := in.pool, in.takeLane()
+	l.job, l.began, l.beganWhole, l.lookups = v, d.now, l.image.whole, d.fn.Lookups
 	if v != nil {
 		if v.buyer.runs++; v.buyer.runs > 1 {
-			d.broke(&d.seen.Promises.OneResponse, "%s ran a request that had been run before", in.id)
+			d.broke(&d.seen.Promises.OneResponse, "%s ran a request that had been run before", l.id)
 		}
 		if d.Scenario.Score.Contains(d.now - d.zero) {
 			d.fn.executions++
 		}
 	}
-	in.run()
+	l.run()
 }
 
 // run takes the present run one step further: a page fault, its work, or its end.
-func (in *instance) run() {
-	d := in.pool
-	if in.killed {
+func (l *lane) run() {
+	d := l.pool
+	if l.killed {
 		return
 	}
-	if in.frozen {
-		in.stall()
+	if l.frozen {
+		l.stall()
 		return
 	}
-	if in.finishing {
-		in.finish()
+	if l.finishing {
+		l.finish()
 		return
 	}
-	if in.job != nil && d.now >= in.began+functionTimeout { // its pages do not come
-		in.die("it timed out", timedOut)
+	if l.job != nil && d.now >= l.began+functionTimeout { // its pages do not come
+		l.die("it timed out", timedOut)
 		return
 	}
-	took := in.nextFault()
+	took := l.nextFault()
 	if took == 0 {
-		in.finishing = true
-		in.runs++
-		mapping := time.Duration(float64(d.Costs.FirstRunCPU) / math.Sqrt(float64(in.runs)))
-		took = d.serviceTime() + d.hardware.slowed(d.Costs.HandOver+mapping) + d.compute(d.machine, d.Costs.InstanceCPU+mapping, instanceWakes)
+		l.finishing = true
+		l.runs++
+		mapping := time.Duration(float64(d.fn.costs.FirstRunCPU) / math.Sqrt(float64(l.runs)))
+		took = d.serviceTime() + d.hardware.slowed(d.fn.costs.HandOver+mapping)
+		took += d.compute(d.machine, d.fn.costs.InstanceCPU+mapping, instanceWakes)
 	}
-	d.schedule(d.now+took, d.node, in)
+	d.schedule(d.now+took, d.node, l)
 }
 
 // nextFault touches chunks until one is missing, and returns the wait for it.
-func (in *instance) nextFault() time.Duration {
-	img := in.image
-	for !img.whole && in.hot+in.lookups > 0 {
-		if in.touching == nil {
-			in.touching = img.drawSpot(in.hot)
+func (l *lane) nextFault() time.Duration {
+	img := l.image
+	for !img.whole && l.hot+l.lookups > 0 {
+		if l.touching == nil {
+			l.touching = img.drawSpot(l.hot)
 		}
-		now := in.pool.now
-		if in.faultEnds == 0 {
-			wait, resolved := img.fault(*in.touching)
+		now := l.pool.now
+		if l.faultEnds == 0 {
+			wait, resolved := img.fault(*l.touching)
 			if !resolved {
 				return flowStep
 			}
-			in.faultEnds = now + wait
+			l.faultEnds = now + wait
 		}
-		if now < in.faultEnds && !img.has(in.touching.run) { // a bulk stream may be first
-			return min(in.faultEnds-now, 4*flowStep)
+		if now < l.faultEnds && !img.has(l.touching.run) { // a bulk stream may be first
+			return min(l.faultEnds-now, 4*flowStep)
 		}
-		if in.touching, in.faultEnds = nil, 0; in.hot > 0 {
-			in.hot--
+		if l.touching, l.faultEnds = nil, 0; l.hot > 0 {
+			l.hot--
 		} else {
-			in.lookups--
+			l.lookups--
 		}
 	}
 	return 0
@@ -163,32 +194,36 @@ func (d *deployment) serviceTime() time.Duration {
 	return time.Duration(float64(d.fn.Service) * math.Exp(sigma*d.random.NormFloat64()-sigma*sigma/2))
 }
 
-func (in *instance) finish() {
-	d, v := in.pool, in.job
-	took := d.now - in.began
-	in.finishing, in.job = false, nil
-	if in.image.lost {
-		d.broke(&d.seen.Promises.OneSnapshot, "%s answered from an image that was lost", in.id)
+func (l *lane) finish() {
+	d, v := l.pool, l.job
+	took := d.now - l.began
+	l.finishing, l.job, l.inUse = false, nil, false
+	l.busy--
+	if l.image.lost {
+		d.broke(&d.seen.Promises.OneSnapshot, "%s answered from an image that was lost", l.id)
 	}
 	if v != nil {
-		d.sizer.Served(took, in.beganWhole)
-		if in.image.whole && in.image.feeding > 0 {
-			in.image.learn()
+		d.sizer.Served(took/time.Duration(d.fn.Lanes()), l.beganWhole)
+		if d.fn.Lanes() > 1 {
+			d.sizer.Ran(took)
 		}
-		d.release(in)
+		if l.image.whole && l.image.feeding > 0 {
+			l.image.learn()
+		}
+		d.release(l.instance)
 		v.end(answered)
 		return
 	}
-	if in.beganWhole {
-		in.samples++
+	if l.beganWhole {
+		l.samples++
 	}
 	switch {
 	case took <= d.Scenario.Deadline:
-		in.admit(took)
-	case in.samples == sampleTries || d.now > in.started+startLimit:
-		in.die("the sample request takes longer than the deadline", instanceFailed)
+		l.admit(took)
+	case l.samples == sampleTries || d.now > l.started+startLimit:
+		l.die("the sample request takes longer than the deadline", instanceFailed)
 	default:
-		in.begin(nil)
+		l.begin(nil)
 	}
 }
 
@@ -222,24 +257,27 @@ func (in *instance) admit(sample time.Duration) {
 }
 
 // stall holds a frozen instance's run until it thaws or times out.
-func (in *instance) stall() {
-	d, began := in.pool, in.began
-	in.overdue = true
+func (l *lane) stall() {
+	d, began := l.pool, l.began
+	l.overdue = true
 	d.after(began+functionTimeout-d.now, func() {
-		if in.overdue && in.began == began {
-			in.die("it timed out", timedOut)
+		if l.overdue && l.began == began {
+			l.die("it timed out", timedOut)
 		}
 	})
 }
 
 func (in *instance) thaw() {
-	if in.frozen = false; in.overdue {
-		in.overdue = false
-		in.pool.after(0, in.run)
+	in.frozen = false
+	for _, l := range in.lanes {
+		if l.overdue {
+			l.overdue = false
+			in.pool.after(0, l.run)
+		}
 	}
 }
 
-// retire takes a ready instance out of service. A busy one is killed when its request ends.
+// retire takes a ready instance out of service. A busy one is killed when its requests end.
 func (in *instance) retire(why string) {
 	d := in.pool
 	if in.retiredFor != "" {
@@ -248,12 +286,12 @@ func (in *instance) retire(why string) {
 	in.retiredFor = why
 	d.ready--
 	d.idle = slices.DeleteFunc(d.idle, func(other *instance) bool { return other == in })
-	if in.job == nil {
+	if in.busy == 0 {
 		in.kill()
 	}
 }
 
-// die ends the process whatever it is doing, and its request with the given result.
+// die ends the process whatever it is doing, and its requests with the given result.
 func (in *instance) die(why string, r result) {
 	if in.killed {
 		return
@@ -264,8 +302,10 @@ func (in *instance) die(why string, r result) {
 		in.retiredFor = why
 	}
 	in.kill()
-	if v := in.job; v != nil {
-		in.pool.after(0, func() { v.end(r) })
+	for _, l := range in.lanes {
+		if v := l.job; v != nil {
+			in.pool.after(0, func() { v.end(r) })
+		}
 	}
 }
 
@@ -275,7 +315,7 @@ func (in *instance) kill() {
 		return
 	}
 	in.killed = true
-	d.after(d.Costs.Exit, func() {
+	d.after(d.fn.costs.Exit, func() {
 		if !in.ready {
 			d.starting--
 			d.fail(in.retiredFor)

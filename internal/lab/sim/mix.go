@@ -91,7 +91,7 @@ func (d *deployment) changeMix(want int) {
 func (d *deployment) retireSome(count int, current bool, why string) {
 	for _, busy := range [...]bool{false, true} {
 		for _, in := range d.instances {
-			if count > 0 && in.inService() && (in.job != nil) == busy && (in.snapshot == d.source.snapshot) == current {
+			if count > 0 && in.inService() && (in.busy > 0) == busy && (in.snapshot == d.source.snapshot) == current {
 				in.retire(why)
 				count--
 			}

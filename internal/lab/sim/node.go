@@ -50,8 +50,7 @@ type node struct {
 	catalogRevision  int64
 	syncing          bool
 	freeRoom         int
-	blankAt          []time.Duration // when each waiting process is ready
-	spawnedAt        time.Duration
+	blanks           map[bool]*blanks // by whether they are for servers
 	cpuAt            time.Duration
 	cpuUsed, idleCPU float64
 
@@ -71,7 +70,7 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	m.lives++
 	n := &node{
 		world: w, machine: m, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
-		timerAt: never, freeRoom: w.Scenario.Fleet.InstancesPerNode, blankAt: make([]time.Duration, w.Costs.Waiting),
+		timerAt: never, freeRoom: w.Scenario.Fleet.InstancesPerNode, blanks: map[bool]*blanks{},
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
 	if m.node, n.unconfirmed = n, unconfirmed; unconfirmed {
@@ -84,7 +83,7 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	for _, f := range w.functions {
 		n.deployments = append(n.deployments, &deployment{
 			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never,
-			sizer:  pool.Sizer{Automatic: w.Policy.Plan.Automatic(), CostlyForks: w.Costs.Servers, Deadline: w.Scenario.Deadline},
+			sizer:  pool.Sizer{Automatic: w.Policy.Plan.Automatic(), CostlyForks: f.costs.Servers, Deadline: w.Scenario.Deadline},
 			router: route.New(m.name, w.fleet.Rank(m.name), n.random, n.usable),
 		})
 	}

@@ -13,8 +13,10 @@ const lookAgain = 10 * time.Millisecond
 
 func (d *deployment) olderThan(age time.Duration) (count int, longest time.Duration) {
 	for _, in := range d.instances {
-		if in.job != nil && d.now-in.began >= age && in.inService() && in.image.whole {
-			count, longest = count+1, max(longest, d.now-in.began)
+		for _, l := range in.lanes {
+			if l.job != nil && d.now-l.began >= age && in.inService() && in.image.whole {
+				count, longest = count+1, max(longest, d.now-l.began)
+			}
 		}
 	}
 	return count, longest
@@ -47,9 +49,11 @@ func (d *deployment) describeOpen(local *plan.Local) {
 	state := d.state()
 	held, _ := d.olderThan(d.sizer.HeldAfter())
 	running, _ := d.olderThan(0)
-	local.Claimed, local.Open = d.sizer.Claimed(state, held), float64(running+len(d.queue))
+	local.Claimed, local.Open = d.sizer.Claimed(state, held), float64(running+len(d.queue))/float64(state.Lanes)
 	if d.sizer.Wait(state) == 0 {
-		local.Free = len(d.idle)
+		for _, in := range d.idle {
+			local.Free += state.Lanes - in.busy
+		}
 	}
 	if state.StartingFor = d.startingFor(); d.starting > 0 && d.sizer.StartTime() >= pool.SlowStart {
 		local.NextReady = max(d.sizer.NextReady(state), time.Millisecond)

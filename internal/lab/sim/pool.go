@@ -115,6 +115,7 @@ func (d *deployment) allowed() int {
 
 func (d *deployment) state() pool.State {
 	s := pool.State{Ready: d.ready, Idle: len(d.idle), Starting: d.starting, Queued: len(d.queue), Allowed: d.allowed(), Mixed: d.releasing}
+	s.Lanes = d.fn.Lanes()
 	if d.source.snapshot != nil {
 		s.Limit = s.Allowed
 	}
@@ -167,7 +168,9 @@ func (d *deployment) fail(why string) {
 func (d *deployment) enqueue(v *visit) {
 	if last := len(d.idle) - 1; last >= 0 {
 		in := d.idle[last]
-		d.idle = d.idle[:last]
+		if in.busy+1 == d.fn.Lanes() {
+			d.idle = d.idle[:last]
+		}
 		in.begin(v)
 		return
 	}
@@ -224,15 +227,18 @@ func (d *deployment) recheck() {
 	}
 }
 
-// release finds an instance that has nothing to do its next job.
+// release finds work for an instance's free lanes.
 func (d *deployment) release(in *instance) {
-	switch {
-	case in.retiredFor != "":
-		in.kill()
-	case len(d.queue) > 0 && d.ready <= d.purse.Usable():
+	for in.retiredFor == "" && in.busy < d.fn.Lanes() && len(d.queue) > 0 && d.ready <= d.purse.Usable() {
 		in.begin(d.dequeue())
+	}
+	switch {
+	case in.busy == d.fn.Lanes():
+		d.idle = slices.DeleteFunc(d.idle, func(other *instance) bool { return other == in })
 		return
-	default:
+	case in.retiredFor != "" && in.busy == 0:
+		in.kill()
+	case in.retiredFor == "" && !slices.Contains(d.idle, in):
 		d.idle = append(d.idle, in)
 	}
 	d.reconcile()

@@ -204,6 +204,7 @@ func (w *world) setUp(ctx context.Context) error {
 func (w *world) deployAll() (publishers [][]string) {
 	for i, at := range w.Scenario.Fleet.SpreadNodes(len(w.Scenario.Functions)) {
 		f := &function{Function: w.Scenario.Functions[i], world: w, index: i, parcels: make([][]quota.Parcel, len(w.machines))}
+		f.costs = w.Costs.For(f.Runtime)
 		for range (w.Scenario.Duration() + report.Step - 1) / report.Step {
 			f.steps = append(f.steps, make([]siteStep, len(w.sites)))
 		}

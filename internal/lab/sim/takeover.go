@@ -101,7 +101,7 @@ func (d *deployment) fetchMain(feed source.Feed) error {
 	held := map[*snapshot]int64{}
 	for _, img := range d.images {
 		if img.snapshot.fn == d.fn && !img.idle() {
-			held[img.snapshot] = int64(img.snapshot.memoryBytes + float64(img.pins)*d.Costs.PrivateMB*1e6)
+			held[img.snapshot] = int64(img.snapshot.memoryBytes + float64(img.pins)*d.fn.costs.PrivateMB*1e6)
 		}
 	}
 	free, idle := d.memory()

@@ -44,7 +44,7 @@ func (img *image) believe() *belief {
 	b, s := &img.belief, img.snapshot
 	if b.workingSet == nil || img.whole && b.outside > 0 && img.node.now > b.heardAt+workingSetLasts {
 		*b = belief{workingSet: source.NewSet(s.runs)}
-		for rank := range img.node.Costs.HotChunks {
+		for rank := range img.snapshot.fn.costs.HotChunks {
 			b.workingSet.Add(s.hotRun(rank))
 		}
 	}
@@ -101,7 +101,7 @@ func (img *image) renewForecast() {
 		a.SetMissing += bits.OnesCount64(w &^ img.have[i])
 	}
 	if b.outside > 0 {
-		a.Inside = float64(n.Costs.HotChunks + s.fn.Lookups)
+		a.Inside = float64(s.fn.costs.HotChunks + s.fn.Lookups)
 	}
 	if img.fromDisk {
 		a.Fault = workset.DiskFault

@@ -1,8 +1,9 @@
-package policy
+package scenario
 
 import (
 	"cmp"
 	"errors"
+	"slices"
 )
 
 // A Runtime picks one of the checkout's versions, which meet one specification. The
@@ -38,4 +39,14 @@ func (r Runtime) Folder(wasm string) string {
 		return wasm + "-" + string(r)
 	}
 	return wasm
+}
+
+// Runtimes lists those of the functions, each once.
+func (s *Scenario) Runtimes() (runtimes []Runtime) {
+	for _, f := range s.Functions {
+		if !slices.Contains(runtimes, f.Runtime) {
+			runtimes = append(runtimes, f.Runtime)
+		}
+	}
+	return runtimes
 }
