@@ -91,13 +91,16 @@ func (f Function) WarmupSamples() [][]byte {
 }
 
 func (f Function) validateServer(require func(ok bool, key, advice string, args ...any)) {
+	for _, pattern := range f.Ship {
+		_, err := path.Match(pattern, "")
+		require(err == nil && strings.TrimSpace(pattern) != "", "ship", "%q is not a pattern such as .env or config/*.json", pattern)
+	}
 	if f.Runtime != RuntimeProcess {
 		const advice = "is only for runtime: " + RuntimeProcess
 		require(f.Image == "", "image", advice)
 		require(len(f.ScratchVolumes) == 0, "scratch_volumes", advice)
 		require(len(f.InsecureRegistries) == 0, "insecure_registries", advice)
 		require(f.Build == "", "build", advice)
-		require(len(f.Ship) == 0, "ship", advice)
 		require(len(f.Command) == 0, "command", advice)
 		require(f.Port == 0, "port", advice)
 		require(f.Ready == "", "ready", advice)
@@ -131,10 +134,6 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	require(f.BeforeCheckpoint == "" || isPath(f.BeforeCheckpoint), "before_checkpoint", "%q is not a path that starts with /", f.BeforeCheckpoint)
 	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
 	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
-	for _, pattern := range f.Ship {
-		_, err := path.Match(pattern, "")
-		require(err == nil && strings.TrimSpace(pattern) != "", "ship", "%q is not a pattern such as .env or config/*.json", pattern)
-	}
 	for _, name := range f.ScratchVolumes {
 		require(strings.HasPrefix(name, "/"), "scratch_volumes", "%q is not a path that starts with /", name)
 	}

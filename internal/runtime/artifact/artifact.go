@@ -20,5 +20,5 @@ func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io
 	if fn.Runtime == manifest.RuntimeProcess {
 		return process.BuildAloud(ctx, dir, fn, output)
 	}
-	return wasm.Build(ctx, dir, fn, tags...)
+	return wasm.BuildAloud(ctx, dir, fn, output, tags...)
 }

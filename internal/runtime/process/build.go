@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/ignore"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 )
@@ -32,30 +33,30 @@ func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io
 	if fn.Image != "" {
 		return buildImage(ctx, dir, fn, output)
 	}
-	rules, err := readIgnoreRules(dir, fn.Ship)
+	rules, err := ignore.Read(dir, fn.Ship)
 	if err != nil {
 		return nil, err
 	}
-	source, err := rules.selectFrom(dir, fn.Build != "")
+	source, err := selectFrom(rules, dir, fn.Build != "")
 	if err != nil {
 		return nil, err
 	}
-	if err := rules.checkDotenvs(dir, source.dotenvs, false); err != nil {
+	if err := rules.CheckDotenvs(dir, source.dotenvs, false); err != nil {
 		return nil, err
 	}
 	built, shipped := dir, source
 	if fn.Build != "" {
 		if built, err = buildInCopy(ctx, dir, source.kept, fn.Build, output); err != nil {
 			if len(source.ignored) > 0 {
-				err = fmt.Errorf("%w\nThe build ran without %s, which %s lists. %s", err, listOf(source.ignored), rules.file, shipAdvice)
+				err = fmt.Errorf("%w\n%s", err, rules.BuiltWithout(source.ignored)+orBuildIt)
 			}
 			return nil, err
 		}
 		defer os.RemoveAll(built)
-		if shipped, err = (ignoreRules{}).selectFrom(built, false); err != nil {
+		if shipped, err = selectFrom(ignore.Rules{}, built, false); err != nil {
 			return nil, err
 		}
-		if err := rules.checkDotenvs(dir, shipped.dotenvs, true); err != nil {
+		if err := rules.CheckDotenvs(dir, shipped.dotenvs, true); err != nil {
 			return nil, err
 		}
 	}
@@ -63,23 +64,23 @@ func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io
 		return nil, err
 	}
 	absent := slices.DeleteFunc(source.ignored, func(name string) bool { return shipped.has[name] })
-	if user, name := rules.neededButIgnored(dir, built, fn.Command, shipped); name != "" {
-		return nil, fmt.Errorf("%s needs %s, which %s leaves out and no build makes. %s", user, name, rules.file, shipAdvice)
+	if user, name := neededButIgnored(rules, dir, built, fn.Command, shipped); name != "" {
+		return nil, fmt.Errorf("%s needs %s, which %s leaves out and no build makes. %s", user, name, rules.File, ignore.ShipAdvice+orBuildIt)
 	}
 	if len(absent) > 0 && output != nil {
-		fmt.Fprintf(output, "Left out, as %s says: %s. %s\n", rules.file, listOf(absent), shipAdvice)
+		fmt.Fprintln(output, rules.LeftOut(absent)+orBuildIt)
 	}
 	return pack(built, shipped.kept)
 }
 
-const shipAdvice = "If any of that is needed, name it under ship in " + manifest.FileName + ", or have build make it."
+const orBuildIt = ", or have build make it."
 
 // buildImage gives the command the whole folder. None of it ships, and an image's builder heeds its own ignore file.
 func buildImage(ctx context.Context, dir string, fn manifest.Function, output io.Writer) ([]byte, error) {
 	if fn.Build == "" {
 		return oci.Pack(ctx, dir, fn.Image)
 	}
-	all, err := ignoreRules{}.selectFrom(dir, true)
+	all, err := selectFrom(ignore.Rules{}, dir, true)
 	if err != nil {
 		return nil, err
 	}

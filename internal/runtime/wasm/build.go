@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +23,11 @@ const buildMark = "-env=FORKTREE="
 // Build returns the function's module: the file that its manifest names, or
 // else the Go package in dir, built with the Go toolchain on this machine.
 func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string) ([]byte, error) {
+	return BuildAloud(ctx, dir, fn, nil, tags...)
+}
+
+// BuildAloud is Build, and says which files it left out unless notes is nil.
+func BuildAloud(ctx context.Context, dir string, fn manifest.Function, notes io.Writer, tags ...string) ([]byte, error) {
 	if fn.Module != "" {
 		module, err := readModule(dir, fn.Module)
 		if err == nil {
@@ -45,11 +52,23 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	if err != nil {
 		return nil, fmt.Errorf("building %s: %w", dir, err)
 	}
+	// A function has no files, so it brings the time zones along.
+	tagsFlag := "-tags=" + strings.Join(append([]string{"timetzdata"}, tags...), ",")
+	ignored, err := ignoredEmbeds(ctx, dir, fn.Ship, tagsFlag)
+	if err != nil {
+		return nil, err
+	}
+	overlay := map[string][]byte{}
+	maps.Copy(overlay, sdk)
+	for _, folder := range ignored {
+		for _, name := range folder.names {
+			overlay[filepath.Join(folder.dir, name)] = nil
+		}
+	}
 	// c-shared makes a module that is called rather than run. The SDK needs
-	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
-	// brings the time zones along.
-	cmd, err := toolchain.Build(ctx, scratch, sdk, "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
-		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","), "-gcflags=runtime="+buildMark,
+	// -checklinkname=0 to reach into Go's runtime.
+	cmd, err := toolchain.Build(ctx, scratch, overlay, "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
+		tagsFlag, "-gcflags=runtime="+buildMark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	if err != nil {
 		return nil, fmt.Errorf("building %s: %w", dir, err)
@@ -57,7 +76,15 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	cmd.Dir = dir
 	output, err := cmd.CombinedOutput()
 	if err != nil {
+		for _, folder := range ignored {
+			output = fmt.Appendln(output, folder.rules.BuiltWithout(folder.names)+".")
+		}
 		return nil, fmt.Errorf("building %s: %w\n%s", dir, err, bytes.TrimSpace(output))
+	}
+	if notes != nil {
+		for _, folder := range ignored {
+			fmt.Fprintln(notes, folder.rules.LeftOut(folder.names)+".")
+		}
 	}
 	return readModule(scratch, name)
 }

@@ -64,7 +64,7 @@ func advice() string {
 }
 
 // Build returns a "go build" command for WebAssembly with the changes, whose files it puts in the folder scratch.
-// more gives the content of other files to add or replace, by their absolute paths.
+// more gives the content of other files to add or replace, by their absolute paths. Nil hides a file.
 func (t Toolchain) Build(ctx context.Context, scratch string, more map[string][]byte, args ...string) (*exec.Cmd, error) {
 	root := t.Root
 	if strings.HasPrefix(root, filepath.Clean(t.ModuleCache)+string(filepath.Separator)) {
@@ -94,6 +94,10 @@ func (t Toolchain) Build(ctx context.Context, scratch string, more map[string][]
 func writeOverlay(scratch string, files map[string][]byte) (path string, err error) {
 	replace := map[string]string{}
 	for original, content := range files {
+		if content == nil {
+			replace[original] = ""
+			continue
+		}
 		replace[original] = filepath.Join(scratch, strconv.Itoa(len(replace))+"-"+filepath.Base(original))
 		if err := os.WriteFile(replace[original], content, 0o600); err != nil {
 			return "", err
