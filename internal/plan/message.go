@@ -92,6 +92,7 @@ type Local struct {
 
 	Ready    int // instances
 	Outgoing int `cbor:",omitempty"` // of those, the ones that another snapshot's are replacing now
+	Ending   int `cbor:",omitempty"` // of those, the ones that will soon be replaced for their memory
 	Live     int // with those starting and those on their way out
 	Rights   int
 	Leaving  int `cbor:",omitempty"` // of those, set aside for a gift
@@ -253,6 +254,7 @@ type SiteSummary struct {
 	// Successors are the rights that it needs beyond Ready, to start slow instances before it ends those that they replace.
 	Successors int `cbor:",omitempty"`
 	Free       int `cbor:",omitempty"` // lanes
+	Unused     int `cbor:",omitempty"` // see route.Site
 
 	// Elsewhere are ready too, but left out of Ready by a hold that names other nodes.
 	Elsewhere int  `cbor:",omitempty"`

@@ -91,6 +91,12 @@ type Caller interface {
 	HeldBytes() int64
 }
 
+// A Grower is an Instance that knows how near its memory has brought it to Retiring.
+type Grower interface {
+	// Grown is 1 at that point.
+	Grown() float64
+}
+
 // A Recoverer is an Instance that waits for a handler which has run past its timeout. Invoke
 // is allowed meanwhile, but waits too.
 type Recoverer interface {

@@ -72,7 +72,7 @@ func (c *census) planSpill() {
 		listed := func(s route.Site) bool { return s.Nodes[0] == to.Serving[0] }
 		if len(to.Serving) > 0 && !slices.ContainsFunc(from.plan.Spill, listed) {
 			from.plan.Spill = append(from.plan.Spill, route.Site{
-				Nodes: to.Serving, Weight: weight, RoundTrip: c.Map.roundTrips[from.index][to.index], Free: to.Free,
+				Nodes: to.Serving, Weight: weight, RoundTrip: c.Map.roundTrips[from.index][to.index], Free: to.Free, Unused: to.Unused,
 			})
 		}
 	}

@@ -27,7 +27,9 @@ type Table struct {
 	// NextInstance is how soon the site can have one more, or 0 if it cannot. It is
 	// given only where starts or requests are slow.
 	NextInstance time.Duration `cbor:",omitempty"`
-	// Startable is how many more instances its nodes have the image, rights and room for. It is given as Peer.Free is.
+	// SlowRequests says that replies are too rare to route by, so that free lanes count.
+	SlowRequests bool `cbor:",omitempty"`
+	// Startable is how many more instances its nodes, and those of Sites, have rights and room for. It is given with SlowRequests.
 	Startable int `cbor:",omitempty"`
 	// Senders is how many nodes may turn to the same node of another site at once.
 	Senders int `cbor:",omitempty"`
@@ -50,7 +52,8 @@ type Site struct {
 	Nodes     []string
 	Weight    float64
 	RoundTrip time.Duration
-	Free      int `cbor:",omitempty"` // as in Peer
+	Free      int `cbor:",omitempty"` // lanes, when it last reported
+	Unused    int `cbor:",omitempty"` // instances that it has or could start, beyond those that its requests hold
 }
 
 // entrances is how many of another site's nodes each node sends to. It bounds
@@ -223,7 +226,7 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	// Estimates are rough, so only part of the budget is promised away.
 	affordable := max(q.Budget*2/3-q.Service, q.Budget/4)
 	best, bestCost := Choice{}, time.Duration(1<<62)
-	if q.Stranded && q.Origin == SameSite && r.freeInSite() > 0 {
+	if q.Stranded && q.Origin == SameSite && r.Free() > 0 {
 		return best // the sender can reach those lanes
 	}
 	// A wait for a start is no rough estimate, and makes nobody else wait longer.
@@ -274,6 +277,11 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 		unfree = pool.SlowRequest
 		consider(r.drawPeer(byFreeLanes), 0)
 		consider(r.drawPeer(byFreeLanes), 0)
+	}
+	if q.Origin == Client && (q.Standing && !q.Grows || q.Wait >= pool.Never) && r.freeBeyond() > 0 {
+		unfree = pool.SlowRequest
+		c := r.drawSite(bySiteLanes)
+		consider(c, c.RoundTrip)
 	}
 	if q.Origin != SameSite && (!export || bestCost > patience/2) {
 		consider(r.drawPeer(byPlan), unfree)
@@ -363,8 +371,9 @@ func (r *Router) drawPeer(weight func(Peer) float64) Choice {
 	return Choice{}
 }
 
-func byWeight(s Site) float64 { return s.Weight }
-func evenly(Site) float64     { return 1 }
+func byWeight(s Site) float64    { return s.Weight }
+func bySiteLanes(s Site) float64 { return float64(s.Free) }
+func evenly(Site) float64        { return 1 }
 
 func (r *Router) drawSite(weight func(Site) float64) Choice {
 	sites := r.table.Sites

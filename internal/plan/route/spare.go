@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/pool"
@@ -9,9 +10,16 @@ import (
 // Replies carry the quotes and open the windows, and slow requests bring none for a long
 // time. The free lanes in the planner's table then stand in for them.
 
-// HasSpare reports whether another node of the site has a free lane, or the site can have
+// HasSpare reports whether another node has a free lane, or can have
 // more instances. A client's request is then not refused before its time is up.
-func (r *Router) HasSpare() bool { return r.table.NextInstance > 0 || r.freeInSite() > 0 }
+func (r *Router) HasSpare() bool {
+	return r.table.NextInstance > 0 || r.Free() > 0 || r.SpareBeyond()
+}
+
+// SpareBeyond reports whether another site has room for this one's slow requests.
+func (r *Router) SpareBeyond() bool {
+	return r.table.SlowRequests && slices.ContainsFunc(r.table.Sites, func(s Site) bool { return s.Unused > 0 })
+}
 
 // NextInstance is Table.NextInstance.
 func (r *Router) NextInstance() time.Duration { return r.table.NextInstance }
@@ -22,10 +30,11 @@ func (r *Router) Serves() bool {
 }
 
 // Free is the free lanes of the other nodes that answer, in this site and beyond.
-func (r *Router) Free() int {
-	free := r.freeInSite()
+func (r *Router) Free() int { return r.freeInSite() + r.freeBeyond() }
+
+func (r *Router) freeBeyond() (free int) {
 	for _, s := range r.table.Sites {
-		if s.Free > 0 && r.firstUsable(s, r.rank*entrances) != "" {
+		if r.table.SlowRequests && s.Free > 0 && r.firstUsable(s, r.rank*entrances) != "" {
 			free += s.Free
 		}
 	}

@@ -39,6 +39,7 @@ func (s *survey) size() {
 	if s.Now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
 	}
+	s.want = max(s.want, min(s.want+s.total(func(n *surveyed) int { return n.Ending })*btoi(s.want > 0), room))
 	s.prepare = max(s.plan.Prepare, s.plan.Outlook.Floor)
 	if s.policy.Automatic() {
 		rights := s.total(func(n *surveyed) int { return n.Rights })

@@ -22,6 +22,10 @@ func (s *survey) routes() *route.Table {
 	if slowRequests || s.startTime >= pool.SlowStart {
 		t.NextInstance = s.nextInstance()
 	}
+	t.SlowRequests = slowRequests
+	for _, other := range t.Sites {
+		t.Startable += other.Unused * btoi(slowRequests && s.policy.Automatic())
+	}
 	for _, n := range s.members {
 		t.Expecting = t.Expecting || n.receiving()
 		t.Startable += max(0, n.Limit-n.Ready) * btoi(slowRequests && n.fast() && s.policy.Automatic())
@@ -45,9 +49,10 @@ func (s *survey) routes() *route.Table {
 }
 
 // nextInstance is how soon the site can have one more instance, or 0 if quota or room allow none.
+// For slow requests, one that another site starts will do.
 func (s *survey) nextInstance() (next time.Duration) {
 	o, room := s.plan.Outlook, s.total(func(n *surveyed) int { return max(0, n.room-n.Ready) })
-	if s.policy.Automatic() && room > 0 && o.FleetReady < o.FleetHeld {
+	if s.policy.Automatic() && (room > 0 || s.claimed > 0 && o.FleetReady < o.FleetRoom) && o.FleetReady < o.FleetHeld {
 		next = tuning.ReactionTime + s.startTime
 	}
 	for _, n := range s.members {

@@ -265,6 +265,7 @@ func (s *survey) summary() plan.SiteSummary {
 			sum.Serving, sum.Free = append(sum.Serving, n.Name), sum.Free+n.Free
 		}
 	}
+	sum.Unused = max(0, int(tuning.SlowStartFill*float64(sum.Limit)-s.open))
 	if s.Doubtful {
 		sum.Ready, sum.Lasting, sum.Kept, sum.Unconfirmed = 0, 0, 0, 0 // nobody may be told of instances that have died since
 	}

@@ -63,6 +63,15 @@ func newBudget(spec runtime.CloneSpec, p platform) *budget {
 	return b
 }
 
+// share is how much of the way to outgrown the clone has come, as far as that can be foreseen.
+func (b *budget) share(usage warden.Usage) float64 {
+	most := b.most
+	if b.grow == nil {
+		most = min(most, b.granted)
+	}
+	return float64(usage.Bytes()) / float64(most)
+}
+
 // outgrown wants two readings in a row, since a request may soon free what it has taken.
 // Near the limit there is no time for that.
 func (b *budget) outgrown(usage warden.Usage) bool {

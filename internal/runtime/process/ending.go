@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/image"
@@ -70,6 +71,7 @@ func (in *instance) CutOff() string {
 }
 
 func (in *instance) Retiring() <-chan struct{} { return in.retiring }
+func (in *instance) Grown() float64            { return math.Float64frombits(in.grown.Load()) }
 func (in *instance) Kill()                     { in.cell.Kill(errKilled) }
 func (in *instance) Gone() <-chan struct{}     { return in.gone }
 
@@ -109,6 +111,7 @@ func (in *instance) watch(img *image.Image, b *budget) {
 			if used.Zombies > fewZombies {
 				go in.stopAdopting()
 			}
+			in.grown.Store(math.Float64bits(max(b.share(used), float64(used.Zombies)/maxZombies)))
 			switch {
 			case b.outgrown(used):
 				fmt.Fprintf(in.output, "forktree: this instance is replaced, since it has %d MB of its own; see dirty_budget_mb and memory_limit_mb, and the node's --memory-limit-mb\n", used.Bytes()>>20)

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/event"
@@ -48,6 +49,7 @@ type instance struct {
 	Info
 	snapshot     snapshot.ID
 	privateBytes int64 // the most memory that it may gather beside the image
+	growth       pool.Growth
 	process      runtime.Instance
 	whole        <-chan struct{}
 	lanes        int     // requests that it can have at once

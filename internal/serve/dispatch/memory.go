@@ -1,6 +1,10 @@
 package dispatch
 
-import "github.com/forktree/forktree/internal/runtime"
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime"
+)
 
 // A Consumer is an instance, as whoever watches the node's memory sees it.
 type Consumer struct {
@@ -34,4 +38,26 @@ func (p *Pool) kill(in *instance, why string) {
 		p.retire(in, why)
 	}
 	in.process.Kill()
+}
+
+// ending counts the ready instances that will soon be replaced for their memory, with mu held.
+func (p *Pool) ending() (count int) {
+	for _, in := range p.instances {
+		if in.Ready && p.source != nil && in.growth.Ending(time.Since(p.born), p.grown(in), p.sizer.StartTime()) {
+			count++
+		}
+	}
+	return count
+}
+
+// grown goes by what an instance has asked the node for, unless its runtime knows better.
+func (p *Pool) grown(in *instance) float64 {
+	if grower, ok := in.process.(runtime.Grower); ok {
+		return grower.Grown()
+	}
+	fn := &p.source.Function
+	if in.privateBytes <= p.source.CopyBytes+fn.DirtyBudgetBytes {
+		return 0
+	}
+	return float64(in.privateBytes) / (0.9 * float64(fn.MemoryLimitBytes))
 }

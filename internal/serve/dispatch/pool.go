@@ -262,6 +262,7 @@ type Status struct {
 	Serving, Slow        bool
 	Ready, Live, Queued  int
 	Outgoing             int // of Ready, those that are being replaced
+	Ending               int // as in plan.Local
 	Rights, Limit        int
 	Leaving              int // the rights that a gift has set aside
 	Capacity             int
@@ -285,7 +286,7 @@ func (p *Pool) Status() Status {
 		Ready: p.ready, Outgoing: p.remixer.Outgoing(), Live: len(p.instances), Queued: p.queue.Len() + p.lined,
 		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
 		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
-		Executed: p.executed.Load(), LastFailure: p.failure,
+		Executed: p.executed.Load(), LastFailure: p.failure, Ending: p.ending(),
 	}
 	p.describeOpen(&s)
 	if time.Now().Before(p.forkAt) {
@@ -302,7 +303,7 @@ func (s Status) Local() plan.Local {
 	return plan.Local{
 		Serving: s.Serving, Slow: s.Slow, Speed: s.Speed, Ready: s.Ready, Outgoing: s.Outgoing, Live: s.Live,
 		Rights: s.Rights, Leaving: s.Leaving, Limit: s.Limit, Capacity: s.Capacity, Service: s.Service,
-		StartTime: s.StartTime, NextReady: s.NextReady, Claimed: s.Claimed, Open: s.Open, Free: s.Free,
+		StartTime: s.StartTime, NextReady: s.NextReady, Claimed: s.Claimed, Open: s.Open, Free: s.Free, Ending: s.Ending,
 	}
 }
 

@@ -20,12 +20,12 @@ func (f *Function) seesFreeLanes() bool {
 	return f.router.Free() > 0
 }
 
-// expectsInstanceBy reports whether the site can have another instance by then.
+// expectsInstanceBy reports whether the site can have another instance by then, or another site has room.
 func (f *Function) expectsInstanceBy(due time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	next := f.router.NextInstance()
-	return next > 0 && next < time.Until(due)
+	return next > 0 && next < time.Until(due) || f.router.SpareBeyond()
 }
 
 // retryAfter tells a client that was refused for overload when a lane is expected: one of

@@ -39,9 +39,11 @@ type plannedFleet struct {
 type layout struct {
 	rights          []int // of each node
 	siteEach        bool  // or else all are in one site
+	pairs           bool  // every two nodes share a site
 	lanes, min      int
 	deadline, start time.Duration
 	cold            bool
+	lifetime        time.Duration // if set, each instance uses up its memory in this time
 }
 
 // A sleeper is a runtime whose instances take a while to start, and hold a request for as long as its path says.
@@ -62,8 +64,23 @@ func (s sleeper) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.Ins
 		return nil, ctx.Err()
 	}
 	in, err := puppet{}.Clone(ctx, spec)
+	if lifetime := s.fleet.lifetime; lifetime > 0 {
+		leaky := leakingInstance{sleepingInstance{in}, time.Now(), lifetime, make(chan struct{})}
+		time.AfterFunc(lifetime, func() { close(leaky.retiring) })
+		return leaky, err
+	}
 	return sleepingInstance{in}, err
 }
+
+type leakingInstance struct {
+	sleepingInstance
+	born     time.Time
+	lifetime time.Duration
+	retiring chan struct{}
+}
+
+func (in leakingInstance) Grown() float64            { return float64(time.Since(in.born)) / float64(in.lifetime) }
+func (in leakingInstance) Retiring() <-chan struct{} { return in.retiring }
 
 type sleepingInstance struct{ runtime.Instance }
 
@@ -102,6 +119,9 @@ func newPlannedFleet(t *testing.T, img *image.Image, l layout) *plannedFleet {
 		siteOf[name], fn.Quota, fn.Minted = "site", fn.Quota+rights, fn.Minted+rights
 		if l.siteEach {
 			siteOf[name] = name
+		}
+		if l.pairs {
+			siteOf[name] = fmt.Sprint("n", rank-rank%2)
 		}
 	}
 	fleet, agents := plan.NewFleet(siteOf), map[string]*agent.Agent{}
@@ -351,5 +371,18 @@ func TestSlowRequestsGetReplicasThatCannotStartWithinTheDeadline(t *testing.T) {
 		p.clients.Go(func() { p.stream(20, 20*time.Second, 2*ms, 50, 2) })
 		p.stream(2, 20*time.Second, 5*time.Second, 5, 2)
 		p.wantNoneRefused(t, "four start times later")
+	})
+}
+
+func TestSuccessorIsReadyBeforeAReplicaHasUsedUpItsMemory(t *testing.T) {
+	onEach(t, map[string]layout{
+		"3s":       {rights: []int{8, 8}, start: 3 * time.Second, cold: true, min: 1, lifetime: 20 * time.Second},
+		"one node": {rights: []int{2}, start: 3 * time.Second, cold: true, min: 1, lifetime: 20 * time.Second},
+		"20s":      {rights: []int{1, 1}, start: 20 * time.Second, cold: true, min: 1, lifetime: 80 * time.Second},
+	}, func(t *testing.T, p *plannedFleet) {
+		p.stream(10, p.lifetime*5/2, 2*ms, 50, 2)
+		if started := p.wantNoneRefused(t, "over two lifetimes and a half"); started > 7 {
+			t.Errorf("%d instances were started", started)
+		}
 	})
 }
