@@ -36,6 +36,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 const (
 	window    = 4 * time.Second
 	instances = 8 // on each node
+	heapMB    = "64"
 )
 
 // nothing takes its request and answers 200, so all that it costs is the platform's.
@@ -62,7 +63,7 @@ func BenchmarkRequest(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	fn.Env, fn.Min, fn.Quota = map[string]string{"HEAP_MB": "64"}, 2*instances, 2*instances
+	fn.Env, fn.Min, fn.Quota = map[string]string{"HEAP_MB": heapMB}, 2*instances, 2*instances
 	for _, guest := range []struct {
 		name   string
 		module []byte
@@ -73,22 +74,27 @@ func BenchmarkRequest(b *testing.B) {
 			clustertest.Deploy(b, cluster, fn, guest.module)
 			target := target{cluster.Nodes[0].GatewayAddr, fn.Name}
 			clustertest.Get(b, cluster.Nodes[0].GatewayURL()+"/function/"+fn.Name)
-			target.offer(b, instances, 1100, time.Second)
-			b.Run("1100rps", func(b *testing.B) { measure(b, cluster, target, instances, 1100) })
-			b.Run("saturated", func(b *testing.B) { measure(b, cluster, target, instances, 0) })
+			measureRates(b, target, func() (nodes, workers time.Duration) { // the planner's work is included
+				for _, node := range cluster.Nodes {
+					nodes += processorTime(node.PID())
+					workers += processorTime(workersOf(node)...)
+				}
+				return nodes, workers
+			})
 		})
 	}
 }
 
-// measure counts both nodes and all their instances, the planner's work included.
-func measure(b *testing.B, cluster *local.Cluster, t target, connections int, perSecond float64) {
-	spent := func() (nodes, workers time.Duration) {
-		for _, node := range cluster.Nodes {
-			nodes += processorTime(node.PID())
-			workers += processorTime(workersOf(node)...)
-		}
-		return nodes, workers
-	}
+// A meter reads the processor time of what passes requests on, and of what answers them.
+type meter func() (nodes, workers time.Duration)
+
+func measureRates(b *testing.B, t target, spent meter) {
+	t.offer(b, instances, 0, window) // until the heaps have grown
+	b.Run("1100rps", func(b *testing.B) { measure(b, spent, t, instances, 1100) })
+	b.Run("saturated", func(b *testing.B) { measure(b, spent, t, instances, 0) })
+}
+
+func measure(b *testing.B, spent meter, t target, connections int, perSecond float64) {
 	nodesBefore, workersBefore := spent()
 	times := t.offer(b, connections, perSecond, window)
 	nodes, workers := spent()
