@@ -14,13 +14,15 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
 const (
-	connectionsPerHost = 64
+	// HTTP/1.1 takes a connection for each open call, so this many allow a node 1,000 calls a second that each take a second.
+	connectionsPerHost = 1024
 	// connectionsPerOwner also counts those being opened, which outlast a call that
 	// gives up. A "*.suffix" pattern allows any number of hosts.
-	connectionsPerOwner = 8 * connectionsPerHost
+	connectionsPerOwner = 4 * connectionsPerHost
 	transportsPerOwner  = 32
 	patience            = 10 * time.Second // for a connection, and again for its handshake
 	idleTime            = 90 * time.Second // as http.DefaultTransport has it
@@ -290,11 +292,11 @@ func (o *owner) dial(ctx context.Context, network, address string, limit time.Du
 		release()
 		return nil, err
 	}
-	return &countedConn{Conn: conn, owner: o, address: address, release: release}, nil
+	return &countedConn{Conn: rawio.Wrap(conn.(*net.TCPConn)), owner: o, address: address, release: release}, nil
 }
 
 type countedConn struct {
-	net.Conn
+	*rawio.Conn
 	owner   *owner
 	address string
 	release func()
@@ -303,7 +305,7 @@ type countedConn struct {
 
 func (c *countedConn) Close() error {
 	defer c.release()
-	tcp := c.Conn.(*net.TCPConn)
+	tcp := c.Socket.(*net.TCPConn)
 	if c.abrupt != nil && c.abrupt.Load() {
 		_ = tcp.SetLinger(0) // it fails only if the connection is closed
 	} else if c.owner.ports.wouldHoldPort(tcp) {

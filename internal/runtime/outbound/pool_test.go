@@ -403,3 +403,17 @@ func TestFunctionThatKeepsNoConnectionLeavesOthersTheirPorts(t *testing.T) {
 		t.Error("the budget does not come back with the ports")
 	}
 }
+
+func TestAThousandCallsCanWaitForOneHost(t *testing.T) {
+	const calls = 1000
+	var arrived, answered sync.WaitGroup
+	arrived.Add(calls)
+	u := serveHTTP(t, func(http.ResponseWriter, *http.Request) {
+		arrived.Done()
+		arrived.Wait() // if any has to queue, the test hangs
+	})
+	for range calls {
+		answered.Go(func() { u.do("POST", u.url("/"), "", nil, "charge") })
+	}
+	answered.Wait()
+}
