@@ -91,10 +91,17 @@ func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, af
 		close(in.gone)
 	})
 	calls.Network, calls.Allowed, calls.Limits, calls.Output = in.cell, in.fn.AllowHosts, in.fn.ConnectionLimits, in.output
+	calls.Lanes, calls.Requests = in.fn.Lanes(), in.openRequests
 	if in.calls, err = in.runtime.relay.NewSession(ctx, calls); err != nil {
 		in.end()
 	}
 	return err
+}
+
+func (in *instance) openRequests() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.requests
 }
 
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {

@@ -13,8 +13,6 @@ import (
 // sees only that the server has no more to say, after which it may still want an answer.
 // So it asks the kernel, and then waits only while the host takes what was sent.
 const (
-	abandonedPeriod = 250 * time.Millisecond
-
 	// hostLinger is for the host to close its side.
 	hostLinger = time.Second
 	// stalledLinger takes its place if the relay still has bytes for the host, which are then lost.
@@ -27,42 +25,39 @@ const (
 // query ends. So under a limit the host is probed, and waited for until it has missed a few probes.
 const probePeriod, missedProbes = 2 * time.Second, 3
 
-// closeIfAbandoned runs until carried is closed. It counts looks and not time, so that a freeze of the node uses up only one.
-func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
-	inside, outside := c.inside.Load(), c.outside.Load()
-	var closed bool
-	var quiet, orphaned time.Duration
-	var acknowledged uint64
-	for ticks := time.Tick(abandonedPeriod); ; {
-		select {
-		case <-carried:
+// An abandonment follows a connection from when its server has closed it.
+type abandonment struct {
+	closed          bool
+	quiet, orphaned time.Duration
+	acknowledged    uint64
+}
+
+// closeIfAbandoned is called every watchPeriod.
+func (s *Session) closeIfAbandoned(c *connection, a *abandonment, host unix.TCPInfo) {
+	if s.ctx.Err() != nil {
+		a.orphaned += watchPeriod
+	}
+	if !a.closed {
+		inside := c.inside.Load()
+		a.closed = a.orphaned > 0 || mayBeClosed(inside) && s.config.Network.HasClosed(addressesOf(inside))
+		if !a.closed {
 			return
-		case <-ticks:
 		}
-		if s.ctx.Err() != nil {
-			orphaned += abandonedPeriod
-		}
-		if !closed {
-			if closed = orphaned > 0 || mayBeClosed(inside) && s.config.Network.HasClosed(addressesOf(inside)); !closed {
-				continue
-			}
-			_ = outside.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probePeriod, Interval: probePeriod}) // fails only if it is closed
-		}
-		host := infoOf(outside)
-		answers := host.State != unix.BPF_TCP_CLOSE && host.Unacked == 0 && host.Probes < missedProbes
-		if quiet += abandonedPeriod; host.Bytes_acked != acknowledged || c.limited && answers {
-			quiet, acknowledged = 0, host.Bytes_acked
-		}
-		switch {
-		case orphaned >= longestOrphan:
-			s.cut(c, fmt.Sprintf("the host still had it %v after the instance ended", longestOrphan))
-			return
-		case !hasEnded(host) && quiet >= stalledLinger:
-			s.cut(c, fmt.Sprintf("the host took nothing for %v, and what the server wrote last is lost", stalledLinger))
-			return
-		case hasEnded(host) && quiet >= hostLinger:
-			c.close() // the kernel goes on sending what it has, as the server's would
-		}
+		probing := net.KeepAliveConfig{Enable: true, Idle: probePeriod, Interval: probePeriod}
+		_ = c.outside.Load().SetKeepAliveConfig(probing) // fails only if it is closed
+	}
+	answers := host.State != unix.BPF_TCP_CLOSE && host.Unacked == 0 && host.Probes < missedProbes
+	a.quiet += watchPeriod
+	if host.Bytes_acked != a.acknowledged || c.limited && answers {
+		a.quiet, a.acknowledged = 0, host.Bytes_acked
+	}
+	switch {
+	case a.orphaned >= longestOrphan:
+		s.cut(c, fmt.Sprintf("the host still had it %v after the instance ended", longestOrphan))
+	case !hasEnded(host) && a.quiet >= stalledLinger:
+		s.cut(c, fmt.Sprintf("the host took nothing for %v, and what the server wrote last is lost", stalledLinger))
+	case hasEnded(host) && a.quiet >= hostLinger:
+		c.close() // the kernel goes on sending what it has, as the server's would
 	}
 }
 

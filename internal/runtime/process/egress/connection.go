@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
 const (
@@ -81,16 +83,19 @@ func reset(conn *net.TCPConn) {
 // An end is one of a connection's two sockets.
 type end struct {
 	*net.TCPConn
+	raw  *rawio.Conn // for its bytes
 	shut atomic.Bool // the relay has no more to write to it
 	err  error       // of the read that failed, if any
 	soft atomic.Bool // its reset is passed on as a clean end
 }
 
+func newEnd(conn *net.TCPConn) *end { return &end{TCPConn: conn, raw: rawio.Wrap(conn)} }
+
 // carry passes on bytes, clean ends and resets, each as what it is. But after a reset nothing shows when a host lets go,
 // and PostgreSQL and MySQL count a connection until its statement ends. So under a limit they get a clean end, which means the same to them.
 // Nor are they reset for the notices that they send meanwhile.
 func (c *connection) carry(tap Tap) {
-	inside, outside := &end{TCPConn: c.inside.Load()}, &end{TCPConn: c.outside.Load()}
+	inside, outside := newEnd(c.inside.Load()), newEnd(c.outside.Load())
 	var both sync.WaitGroup
 	var refused atomic.Bool
 	var heard bool // from the host
@@ -104,7 +109,7 @@ func (c *connection) carry(tap Tap) {
 				}
 				heard, c.asked, c.delivering = true, false, true
 			})
-			_, err := inside.Write(data)
+			_, err := inside.raw.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
 			if inside.soft.Load() && isReset(err) && discarded < mostDiscarded {
 				discarded += len(data)
@@ -129,7 +134,7 @@ func (c *connection) carry(tap Tap) {
 		if tap.Copy != nil {
 			tap.Copy(c.target, data)
 		}
-		_, writeErr = outside.Write(data)
+		_, writeErr = outside.raw.Write(data)
 		return writeErr
 	}) {
 		refused.Store(true)
@@ -148,10 +153,16 @@ func isReset(err error) bool { return errors.Is(err, unix.ECONNRESET) || errors.
 // isUnheard reports whether a call failed for a reason that did not come from the peer.
 func isUnheard(err error) bool { return err != nil && err != io.EOF && !isReset(err) }
 
+const bufferBytes = 16 << 10
+
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
 // pour copies one direction, and reports whether to took all of it.
 func pour(to, from *end, write func([]byte) error) bool {
-	for buffer := make([]byte, 16<<10); ; {
-		n, err := from.Read(buffer)
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	for {
+		n, err := from.raw.Read(buffer[:])
 		switch from.err = err; {
 		case err == io.EOF && !from.wasReset(), err != nil && from.soft.Load() && !errors.Is(err, net.ErrClosed):
 			to.shut.Store(true)

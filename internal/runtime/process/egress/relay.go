@@ -21,11 +21,13 @@ const (
 	// New clones all find their connections dead. So a node opens each instance's
 	// first pacedDials to a host at no more than this rate, after a burst.
 	dialsPerSecond, dialBurst, pacedDials = 100, 10, 64
+	// connectionsPerRequest to a host are never kept waiting, since a buyer would wait with them.
+	connectionsPerRequest = 4
 	// A SYN that would wait longer than synRetry for its turn is ignored. The
 	// server's kernel sends it again after that long, if it is still wanted.
 	synRetry = time.Second
 
-	maxConnections = 256 // from one instance to one host
+	maxConnections = 256 // from one instance to one host, unless its requests may have more
 	dialTimeout    = 10 * time.Second
 	// permitWait outlasts the return of another node's idle permit, and not a clone's wait for rest.
 	permitWait = 2 * time.Second
@@ -50,6 +52,16 @@ type Relay struct {
 	mu      sync.Mutex               // guards the rest
 	paces   map[string]*rate.Limiter // by host and port
 	carried map[*connection]*Session // those that have reached their hosts
+}
+
+// pace is turn for a dial of an instance that has so many connections to the host, and so many requests.
+// One that a request may need takes a turn from the others, and does not wait for it.
+func (r *Relay) pace(target string, open, requests int) (wait time.Duration, ok bool) {
+	wait, ok = r.turn(target)
+	if open < connectionsPerRequest*requests {
+		return 0, true
+	}
+	return wait, ok
 }
 
 // turn returns how long a paced dial must wait, unless that is too long.
@@ -92,6 +104,9 @@ type Config struct {
 	Names   []string       // what Session.Names gave for the instance's parent
 	Tap     Tap
 	Output  io.Writer // the instance's own
+
+	Lanes    int        // requests that the instance takes at once
+	Requests func() int // those that it has now
 }
 
 // A Session is one instance's connections.
@@ -110,7 +125,8 @@ type Session struct {
 	routes  []Route
 	gates   []*gate
 	conns   map[ends]*connection
-	ignored time.Time // when a SYN last was
+	watched map[*watch]struct{} // nil unless watchAll is running
+	ignored time.Time           // when a SYN last was
 	said    []string
 }
 
@@ -150,10 +166,10 @@ func (s *Session) sayOnce(text string) {
 }
 
 func (s *Session) dialAll(g *gate, route Route) {
-	places := make(chan struct{}, maxConnections)
+	places := make(chan struct{}, max(maxConnections, connectionsPerRequest*s.config.Lanes))
 	dials := 0
 	dial := func(first syn) {
-		key := ends{first.from(), route.Inside}
+		key, requests := ends{first.from(), route.Inside}, s.config.Requests()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.conns[key] != nil {
@@ -164,7 +180,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		}
 		wait, ok := time.Duration(0), len(places) < cap(places)
 		if ok && dials < pacedDials && !s.config.Tap.HoldBack {
-			wait, ok = s.relay.turn(route.Target())
+			wait, ok = s.relay.pace(route.Target(), len(places), requests)
 		}
 		if !ok {
 			s.ignored = time.Now()
@@ -244,10 +260,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	if c.awaitInside() == nil {
 		return // the server has given up
 	}
-	carried := make(chan struct{})
-	defer close(carried)
-	go s.closeIfAbandoned(c, carried)
-	go s.copyTimeouts(c, carried)
+	defer s.watch(c)()
 	c.carry(s.config.Tap)
 }
 

@@ -21,8 +21,8 @@ type Network interface {
 	AddAddress(label int, addr netip.Addr) error
 	// HasClosed reports whether the server no longer has its socket between two addresses.
 	HasClosed(own, peer netip.AddrPort) bool
-	// WithSocket lends use that socket, if the server has it.
-	WithSocket(own, peer netip.AddrPort, use func(fd int))
+	// WithSocket lends use that socket, and reports whether it found it. Finding one may take a search.
+	WithSocket(own, peer netip.AddrPort, use func(fd int)) bool
 }
 
 // open makes the routes that are known from the start, and the name server.

@@ -8,7 +8,8 @@ import (
 
 // A server's keep-alive probes and its bytes are acknowledged by the node, whatever has become of the host.
 // So its settings are copied to the connection that can fail. The kernel counts both from when they should
-// have begun. Drivers make them as they connect, and finding a socket takes a search, so looks soon become rare.
+// have begun, and finding a socket may take a search, so nothing is copied while the host answers.
+// Drivers make their settings as they connect, so looks soon become rare.
 const firstLook, lookGrowth, rarestLook = time.Second, 4, 5 * time.Minute
 
 // timeouts are the options by which a socket finds that its peer is gone.
@@ -52,24 +53,38 @@ func (t timeouts) forHost() timeouts {
 	return own
 }
 
-// copyTimeouts runs until carried is closed.
-func (s *Session) copyTimeouts(c *connection, carried <-chan struct{}) {
+// A timeoutCopier gives one connection to a host its server's timeouts.
+type timeoutCopier struct {
+	current       timeouts
+	waited, pause time.Duration // since the last copy, and before the next
+}
+
+func newTimeoutCopier() timeoutCopier { return timeoutCopier{current: ownTimeouts, pause: firstLook} }
+
+// isInDoubt reports whether any timeout could be running. No keep-alive begins in under a second.
+func isInDoubt(host unix.TCPInfo) bool {
+	return time.Duration(host.Last_data_recv)*time.Millisecond >= time.Second || host.Retransmits > 0 || host.Notsent_bytes > 0
+}
+
+// look is called every watchPeriod.
+func (t *timeoutCopier) look(network Network, c *connection, host unix.TCPInfo) {
+	t.waited += watchPeriod
+	if t.waited < t.pause || !isInDoubt(host) {
+		return
+	}
+	var wanted timeouts
 	server, route := addressesOf(c.inside.Load())
-	for pause, current := firstLook, ownTimeouts; ; pause = min(pause*lookGrowth, rarestLook) {
-		select {
-		case <-carried:
-			return
-		case <-time.After(pause):
-		}
-		wanted := current
-		s.config.Network.WithSocket(server, route, func(fd int) {
-			wanted.each(func(level, option int, value *int) { *value, _ = unix.GetsockoptInt(fd, level, option) })
+	found := network.WithSocket(server, route, func(fd int) {
+		wanted.each(func(level, option int, value *int) { *value, _ = unix.GetsockoptInt(fd, level, option) })
+	})
+	if !found {
+		return
+	}
+	t.waited, t.pause = 0, min(t.pause*lookGrowth, rarestLook)
+	if wanted = wanted.forHost(); wanted != t.current {
+		t.current = wanted
+		control(c.outside.Load(), func(fd int) {
+			wanted.each(func(level, option int, value *int) { _ = unix.SetsockoptInt(fd, level, option, *value) })
 		})
-		if wanted = wanted.forHost(); wanted != current {
-			current = wanted
-			control(c.outside.Load(), func(fd int) {
-				current.each(func(level, option int, value *int) { _ = unix.SetsockoptInt(fd, level, option, *value) })
-			})
-		}
 	}
 }

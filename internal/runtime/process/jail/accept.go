@@ -91,21 +91,6 @@ func (c *Cell) HasClosed(own, peer netip.AddrPort) bool {
 	return err == ErrDropped || err == nil && (facts.Inode == 0 || facts.State == unix.BPF_TCP_SYN_SENT)
 }
 
-// WithSocket gives use a duplicate of the server's socket between two IPv4 addresses, if a process has it.
-func (c *Cell) WithSocket(own, peer netip.AddrPort, use func(fd int)) {
-	facts, err := c.sockets.facts(c, own, peer)
-	if err != nil || facts.Inode == 0 {
-		return
-	}
-	want := fmt.Sprintf("socket:[%d]", facts.Inode)
-	c.eachFile(func(name string) bool { return name == want }, func(_ Descriptor, fd int, _ string) {
-		var file unix.Stat_t
-		if unix.Fstat(fd, &file) == nil && file.Ino == uint64(facts.Inode) { // its number may be another's by now
-			use(fd)
-		}
-	})
-}
-
 func hasLink(folder, target string) bool {
 	dir, err := os.Open(folder)
 	if err != nil {

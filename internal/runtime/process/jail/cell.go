@@ -35,6 +35,7 @@ type Cell struct {
 	handOver *os.File // the socket by which the warden gets its files
 	network  *os.File
 	sockets  sockets
+	index    socketIndex
 	orders   *json.Encoder
 	replies  chan warden.Reply
 	usage    chan warden.Usage

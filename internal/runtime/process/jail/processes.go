@@ -3,6 +3,7 @@ package jail
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -127,28 +128,41 @@ type Descriptor struct{ PID, Number int }
 // EachFile gives use a duplicate of each descriptor that the cell's processes hold,
 // and its name as /proc has it.
 func (c *Cell) EachFile(use func(d Descriptor, duplicate int, name string)) {
-	c.eachFile(func(string) bool { return true }, use)
-}
-
-func (c *Cell) eachFile(wanted func(name string) bool, use func(d Descriptor, duplicate int, name string)) {
-	for pids := children(c.cmd.Process.Pid); len(pids) > 0; pids = append(pids[1:], children(pids[0])...) {
-		process, err := unix.PidfdOpen(pids[0], 0)
+	for pid := range c.outerPIDs {
+		process, err := unix.PidfdOpen(pid, 0)
 		if err != nil {
 			continue // it has ended
 		}
-		folder, inner := fmt.Sprintf("/proc/%d/fd/", pids[0]), innerPID(pids[0])
-		for _, entry := range list(folder) {
-			number, _ := strconv.Atoi(entry)
-			name, _ := os.Readlink(folder + entry)
-			if !wanted(name) {
-				continue
-			}
+		inner := innerPID(pid)
+		for number, name := range descriptorsOf(pid) {
 			if fd, err := unix.PidfdGetfd(process, number, 0); err == nil {
 				use(Descriptor{inner, number}, fd, name)
 				unix.Close(fd)
 			}
 		}
 		unix.Close(process)
+	}
+}
+
+// outerPIDs yields the machine's number for each of the cell's processes but the warden.
+func (c *Cell) outerPIDs(yield func(pid int) bool) {
+	pids := children(c.cmd.Process.Pid)
+	for len(pids) > 0 && yield(pids[0]) {
+		pids = append(pids[1:], children(pids[0])...)
+	}
+}
+
+// descriptorsOf yields a process's descriptors, with their names as /proc has them.
+func descriptorsOf(pid int) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		folder := fmt.Sprintf("/proc/%d/fd/", pid)
+		for _, entry := range list(folder) {
+			number, _ := strconv.Atoi(entry)
+			name, _ := os.Readlink(folder + entry)
+			if !yield(number, name) {
+				return
+			}
+		}
 	}
 }
 
