@@ -212,7 +212,7 @@ func (f *Fetch) tick(faults *image.Cursor) {
 	}
 	f.tell(func(m *source.Machine, now time.Duration) {
 		for id, s := range f.streams {
-			if s.heard.Swap(false) {
+			if s.wasHeard() {
 				m.Heard(now, id)
 			}
 		}

@@ -91,12 +91,16 @@ func readHello(r io.Reader) (hello, error) {
 	return hello{role: roles[b[1]], id: snapshot.ID(b[3:]), peer: b[2]&flagPeer != 0, planned: b[2]&flagPlanned != 0}, nil
 }
 
+func appendHead(dst []byte, t frameType, size int) []byte {
+	return binary.BigEndian.AppendUint32(append(dst, byte(t)), uint32(size))
+}
+
 func appendFrame(dst []byte, t frameType, body ...[]byte) []byte {
 	size := 0
 	for _, part := range body {
 		size += len(part)
 	}
-	dst = binary.BigEndian.AppendUint32(append(dst, byte(t)), uint32(size))
+	dst = appendHead(dst, t, size)
 	for _, part := range body {
 		dst = append(dst, part...)
 	}
@@ -113,7 +117,7 @@ func appendWant(dst []byte, chunk, count int) []byte {
 // appendWords appends no frame for no words.
 func appendWords(dst []byte, t frameType, words []source.Word) []byte {
 	for part := range slices.Chunk(words, wordsPerFrame) {
-		dst = binary.BigEndian.AppendUint32(append(dst, byte(t)), uint32(len(part)*wordSize))
+		dst = appendHead(dst, t, len(part)*wordSize)
 		for _, w := range part {
 			dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(dst, uint32(w.Index)), w.Bits)
 		}

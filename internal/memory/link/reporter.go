@@ -30,7 +30,7 @@ func (r *reporter) appendNews(out []byte) []byte {
 	if r == nil {
 		return out
 	}
-	if since := time.Since(r.lookedAt); since < source.OfferEvery/4 || len(out) == 0 && since < source.OfferEvery {
+	if since := time.Since(r.lookedAt); since < source.OfferEvery/4 || len(out)+r.session.batch.Len() == 0 && since < source.OfferEvery {
 		return out
 	}
 	r.lookedAt = time.Now()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -20,15 +21,10 @@ import (
 // held back to fill a batch.
 const batchBytes = runChunks * snapshot.ChunkSize
 
-// A batchBuffer also has room for the chunk that fills a batch, and for news.
-type batchBuffer [batchBytes + 2*snapshot.MaxSealedSize]byte
-
 // faultPatience is how long a parent may itself wait for a chunk that a lazy child
 // has asked for. It then hangs up, and the child asks its first choices again.
 // Orphans that have turned to each other would otherwise pass their faults round for good.
 const faultPatience = time.Second
-
-var batches = sync.Pool{New: func() any { return new(batchBuffer) }}
 
 // A session is the parent's end of one connection.
 type session struct {
@@ -41,7 +37,8 @@ type session struct {
 
 	stock     Stock
 	sent      *atomic.Int64
-	out       []byte // frames not yet written
+	batch     *transport.Batch // frames not yet written
+	out       []byte           // short ones that follow those
 	lastWrite time.Time
 	timer     *time.Timer
 	asked     chan struct{} // receives a value when wanted grows
@@ -57,9 +54,7 @@ func (c *session) run(stock Stock) error {
 	c.seen = snapshot.NewBitmap(stock.Manifest().Chunks())
 	c.asked, c.timer = make(chan struct{}, 1), time.NewTimer(source.BeatEvery)
 	defer c.timer.Stop()
-	batch := batches.Get().(*batchBuffer)
-	defer batches.Put(batch)
-	c.out = batch[:0]
+	c.batch = transport.NewBatch(c.conn)
 
 	c.conn.SetWriteDeadline(time.Time{}) // listen closes the connection under a write that hangs
 	go c.listen()
@@ -159,7 +154,7 @@ func (c *session) serve(news *reporter) error {
 			if err != nil || !c.stock.Has(w.chunk) {
 				return false
 			}
-			if err = c.send(w.chunk); err == nil && len(c.out) >= batchBytes {
+			if err = c.send(w.chunk); err == nil && c.batch.Len() >= batchBytes {
 				c.out = news.appendNews(c.out)
 				err = c.flush()
 			}
@@ -204,7 +199,10 @@ func (c *session) awaitTurn() (release func(), err error) {
 
 func (c *session) send(i int) error {
 	return c.stock.WithChunk(i, func(seal, payload []byte) error {
-		c.out = appendFrame(c.out, frameChunk, seal, payload)
+		c.out = append(appendHead(c.out, frameChunk, len(seal)+len(payload)), seal...)
+		c.batch.Add(c.out)
+		c.batch.Add(payload)
+		c.out = c.out[:0]
 		c.sent.Add(int64(len(seal) + len(payload)))
 		return nil
 	})
@@ -213,7 +211,7 @@ func (c *session) send(i int) error {
 // rest writes what is ready, or a beat if one is due. It then waits until there may be
 // more to do, for at most so long.
 func (c *session) rest(more <-chan struct{}, longest time.Duration) error {
-	if len(c.out) == 0 && time.Since(c.lastWrite) >= source.BeatEvery {
+	if c.unwritten() == 0 && time.Since(c.lastWrite) >= source.BeatEvery {
 		c.out = appendFrame(c.out, frameBeat)
 	}
 	if err := c.flush(); err != nil {
@@ -238,11 +236,14 @@ func (c *session) refuse(reason error) error {
 	return reason
 }
 
+func (c *session) unwritten() int { return c.batch.Len() + len(c.out) }
+
 func (c *session) flush() error {
-	if len(c.out) == 0 {
+	if c.unwritten() == 0 {
 		return nil
 	}
-	_, err := c.conn.Write(c.out)
+	c.batch.Add(c.out)
+	err := c.batch.Flush()
 	c.out, c.lastWrite = c.out[:0], time.Now()
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -62,6 +63,15 @@ func (s *stream) Read(p []byte) (int, error) {
 		s.heard.Store(true)
 	}
 	return n, err
+}
+
+// wasHeard reports whether anything has come since it was last called.
+func (s *stream) wasHeard() bool {
+	s.mu.Lock()
+	secure, ok := s.conn.(*transport.Conn)
+	s.mu.Unlock()
+	partOfRecord := ok && secure.Heard()
+	return s.heard.Swap(false) || partOfRecord
 }
 
 func (s *stream) fail(cause source.Cause) {

@@ -1,11 +1,12 @@
 package transport
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/peer/lobby"
@@ -17,7 +18,6 @@ const (
 	batchBytes = 256 << 10
 	// recordOverhead is a TLS 1.3 record's header, content type and tag.
 	recordOverhead = 5 + 1 + 16
-	readAheadBytes = 256 << 10
 )
 
 var batches = sync.Pool{New: func() any {
@@ -32,24 +32,55 @@ type Conn struct {
 	peer       string
 	negotiated string // the protocol, with or without its version
 
+	// A Pages connection has one of these, in place of TLS in that direction.
+	in  *recordReader
+	out *sequence
+
 	writeMu sync.Mutex // keeps a Write whole and its batch private
 }
 
-func handshake(ctx context.Context, secure *tls.Conn, w *wire) (*Conn, error) {
+func handshake(ctx context.Context, secure *tls.Conn, w *wire, dialled bool) (*Conn, error) {
 	err := secure.HandshakeContext(ctx)
 	state := secure.ConnectionState()
 	if err == nil && state.NegotiatedProtocol == "" {
 		err = ErrNoProtocol
 	}
+	c := &Conn{Conn: secure, wire: w, negotiated: state.NegotiatedProtocol}
+	if err == nil && c.negotiated == Pages {
+		err = c.startRecords(state, dialled)
+	}
 	if err != nil {
 		w.Close()
 		return nil, err
 	}
-	if withVersion(state.NegotiatedProtocol) == Pages {
-		w.readAhead = bufio.NewReaderSize(w.Conn, readAheadBytes)
+	if currentName(c.negotiated) == Pages {
 		widenSendBuffer(w.Conn)
 	}
-	return &Conn{Conn: secure, wire: w, peer: identity.PeerName(state), negotiated: state.NegotiatedProtocol}, nil
+	c.peer = identity.PeerName(state)
+	return c, nil
+}
+
+// startRecords finds none of them in TLS's buffer: the accepting end sends nothing
+// between its part of the handshake and the end of the dialler's.
+func (c *Conn) startRecords(state tls.ConnectionState, dialled bool) error {
+	records, err := newSequence(state)
+	if dialled {
+		c.in = &recordReader{from: c.wire, records: records}
+	} else {
+		c.out = &records
+	}
+	return err
+}
+
+// Heard reports whether any bytes have been read from the network since it was last
+// called, even if they are too few to be decrypted yet.
+func (c *Conn) Heard() bool { return c.wire.heard.Swap(false) }
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if c.in != nil {
+		return c.in.Read(p)
+	}
+	return c.Conn.Read(p)
 }
 
 // Peer returns the name that the other node proved.
@@ -63,20 +94,26 @@ func (c *Conn) NetConn() net.Conn { return c.wire.Conn }
 func (c *Conn) Write(p []byte) (int, error) {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
-	if len(p) <= recordBytes {
+	if len(p) <= recordBytes && c.out == nil {
 		return c.Conn.Write(p)
 	}
 	for sent := 0; sent < len(p); sent += batchBytes {
-		c.wire.hold()
-		_, err := c.Conn.Write(p[sent:min(sent+batchBytes, len(p))])
-		if flushErr := c.wire.flush(); err == nil {
-			err = flushErr
-		}
-		if err != nil {
+		if err := c.writeBatch(p[sent:min(sent+batchBytes, len(p))]); err != nil {
 			return sent, err
 		}
 	}
 	return len(p), nil
+}
+
+func (c *Conn) writeBatch(p []byte) error {
+	if c.out != nil {
+		batch := NewBatch(c)
+		batch.Add(p)
+		return batch.Flush()
+	}
+	c.wire.hold()
+	_, err := c.Conn.Write(p)
+	return cmp.Or(err, c.wire.flush())
 }
 
 // Close never blocks. It omits TLS's farewell, which would wait for a frozen
@@ -87,9 +124,9 @@ func (c *Conn) Close() error { return c.wire.Close() }
 // makes one for each record.
 type wire struct {
 	net.Conn
-	forget    func()
-	guest     *lobby.Guest  // during an incoming handshake
-	readAhead *bufio.Reader // optional; set before the connection is shared
+	forget func()
+	guest  *lobby.Guest // during an incoming handshake
+	heard  atomic.Bool
 
 	mu       sync.Mutex // guards the fields below; TLS also writes from within Read
 	batch    *[]byte    // records held back; nil outside a large Write
@@ -100,10 +137,11 @@ func (w *wire) Read(p []byte) (int, error) {
 	if w.guest != nil {
 		return w.guest.Read(p)
 	}
-	if w.readAhead != nil {
-		return w.readAhead.Read(p)
+	n, err := w.Conn.Read(p)
+	if n > 0 {
+		w.heard.Store(true)
 	}
-	return w.Conn.Read(p)
+	return n, err
 }
 
 func (w *wire) Write(p []byte) (int, error) {

@@ -28,10 +28,21 @@ func withVersion(name string) string {
 	return name + firstVersion
 }
 
+// currentName returns the protocol whose handler serves a negotiated name.
+func currentName(negotiated string) string {
+	if name := withVersion(negotiated); name != pagesInTLS {
+		return name
+	}
+	return Pages
+}
+
 // namesOf returns what to offer in a handshake, the preferred names first.
 func namesOf(protocols ...string) []string {
 	names := slices.Clone(protocols)
-	for _, protocol := range protocols {
+	if slices.Contains(names, Pages) {
+		names = append(names, pagesInTLS)
+	}
+	for _, protocol := range names {
 		if bare, ok := strings.CutSuffix(protocol, firstVersion); ok {
 			names = append(names, bare)
 		}

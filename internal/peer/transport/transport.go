@@ -21,8 +21,11 @@ import (
 )
 
 // Pages is the protocol that carries images. Only its connections get large
-// buffers.
-const Pages = "pages/1"
+// buffers, and records of their own.
+const Pages = "pages/2"
+
+// pagesInTLS carries the same bytes in TLS's records, for nodes of 0.2.
+const pagesInTLS = "pages/1"
 
 const (
 	handshakeTimeout = 5 * time.Second
@@ -120,7 +123,7 @@ func (t *Transport) dial(ctx context.Context, node, addr, proto string) (*Conn, 
 	}
 	config := t.config.Credentials.ClientTLS(node)
 	config.NextProtos = namesOf(withVersion(proto))
-	return handshake(ctx, tls.Client(w, config), w)
+	return handshake(ctx, tls.Client(w, config), w, true)
 }
 
 // Close stops listening and closes every connection, in both directions.
@@ -172,13 +175,13 @@ func (t *Transport) admit(w *wire) (*Conn, func(net.Conn, string), error) {
 	t.mu.Lock()
 	config := t.serverTLS
 	t.mu.Unlock()
-	conn, err := handshake(context.Background(), tls.Server(w, config), w) // the lobby bounds its time
+	conn, err := handshake(context.Background(), tls.Server(w, config), w, false) // the lobby bounds its time
 	w.guest.Leave()
 	if w.guest = nil; err != nil {
 		return nil, nil, err
 	}
 	t.mu.Lock()
-	handler := t.handlers[withVersion(conn.negotiated)]
+	handler := t.handlers[currentName(conn.negotiated)]
 	t.mu.Unlock()
 	if handler == nil {
 		conn.Close()
