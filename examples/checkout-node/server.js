@@ -1,6 +1,7 @@
 import { randomBytes } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import Fastify from 'fastify';
+import { pay } from './payments.js';
 import { readSettings, serviceMillis } from './settings.js';
 import { Shop } from './shop.js';
 
@@ -36,12 +37,20 @@ app.all('/*', async (request, reply) => {
   const { totalCents, digest, versions, venue } = shop.sell(key, quantity);
   const receipt = `Order ${order}: ${quantity} x ${venue}, ${totalCents} cents`;
   await waitUntil(done);
+  if (settings.provider) {
+    const { buyer = '', 'forktree-sample': sample } = request.headers;
+    try {
+      await pay(settings.provider, { order, buyer, cents: totalCents, dry_run: sample === '1' });
+    } catch (error) {
+      return reply.code(502).send(`the payment failed: ${error.message}\n`);
+    }
+  }
   reply.type('application/json');
   return `{"order":"${order}","key":${key},"quantity":${quantity},"total_cents":${totalCents},` +
     `"digest":"${digest}","versions":[${versions}],"receipt":"${receipt}"}\n`;
 });
 
-// This stands for the wait on a payment provider. Timers count whole
+// This stands for the rest of a checkout's work. Timers count whole
 // milliseconds, so each wait makes up for the last one's error.
 let overslept = 0;
 async function waitUntil(done) {

@@ -31,6 +31,8 @@ type order struct {
 	Digest     uint64
 	Versions   []uint64
 	Venue      string
+
+	paying time.Duration // spent on the payment, which comes on top of the service time
 }
 
 // A workspace is what one checkout needs while it is open. They are reused, to make less garbage.
@@ -44,6 +46,8 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 // extras follow each sale. Files with build tags add them, so that the plain
 // checkout carries none of their code.
 var extras []func(*shop, *http.Request, *order) error
+
+var errPayment = errors.New("the payment failed")
 
 var started = time.Now()
 
@@ -62,7 +66,10 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 	}
 	o := s.sell(c, space)
 	for _, extra := range extras {
-		if err := extra(s, r, o); err != nil {
+		if err := extra(s, r, o); errors.Is(err, errPayment) {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
@@ -74,7 +81,7 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Write(o.appendJSON(buffer.AvailableBuffer(), buffer.Bytes()))
-	s.waitUntil(done)
+	s.waitUntil(done + o.paying)
 }
 
 // appendJSON is much cheaper than encoding/json. Nothing here needs escaping,
@@ -96,7 +103,7 @@ func (o *order) appendJSON(dst, receipt []byte) []byte {
 	return append(dst, "\"}\n"...)
 }
 
-// waitUntil stands for the call to a payment provider. Every wait ends a little
+// waitUntil stands for the rest of a checkout's work. Every wait ends a little
 // late, so each is cut short by as much as the last one was late.
 func (s *shop) waitUntil(done time.Duration) {
 	const mostMadeUp = 250 * time.Microsecond // more than this is a busy machine, which should show

@@ -6,21 +6,13 @@
 package main
 
 import (
-	"context"
-	"fmt"
-	"io"
 	"net/http"
-	"net/url"
-	"os"
 
 	"github.com/forktree/forktree/sdk"
 	"github.com/forktree/forktree/sdk/postgres"
 )
 
-var (
-	db          = postgres.Open("orders")
-	paymentsURL = os.Getenv("PAYMENTS_URL")
-)
+var db = postgres.Open("orders")
 
 func init() { extras = append(extras, record) }
 
@@ -28,7 +20,7 @@ const insertOrder = "INSERT INTO orders (id, buyer, cents) VALUES ($1, $2, $3)"
 
 // record does nothing to stop an order from being made twice, so that the lab
 // would see a request that ran twice.
-func record(_ *shop, r *http.Request, o *order) error {
+func record(s *shop, r *http.Request, o *order) error {
 	ctx, buyer := r.Context(), r.Header.Get("Buyer")
 	if paymentsURL == "" && !sdk.IsSample(r) {
 		_, err := db.ExecContext(ctx, insertOrder, o.Order, buyer, o.TotalCents)
@@ -39,28 +31,11 @@ func record(_ *shop, r *http.Request, o *order) error {
 		return err
 	}
 	defer tx.Rollback()
-	if _, err := tx.ExecContext(ctx, insertOrder, o.Order, buyer, o.TotalCents); err != nil || sdk.IsSample(r) {
+	if _, err := tx.ExecContext(ctx, insertOrder, o.Order, buyer, o.TotalCents); err != nil {
+		return err
+	}
+	if err := pay(s, r, o); err != nil || sdk.IsSample(r) {
 		return err // the sample goes this far, to warm the way
 	}
-	if err := pay(ctx, buyer, o); err != nil {
-		return err
-	}
 	return tx.Commit()
-}
-
-func pay(ctx context.Context, buyer string, o *order) error {
-	charge := url.Values{"order": {o.Order}, "buyer": {buyer}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, paymentsURL+"?"+charge.Encode(), nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if reason, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the payment got status %d: %s", response.StatusCode, reason)
-	}
-	return nil
 }

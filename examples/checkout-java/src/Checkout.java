@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ public final class Checkout extends AbstractHandler {
     private final Settings settings = new Settings(System.getenv());
     private final Shop shop = new Shop(settings);
     private final SecureRandom random = new SecureRandom();
+    private final Payments payments = settings.paymentsUrl.isEmpty() ? null : new Payments(settings.paymentsUrl);
 
     public static void main(String[] args) throws Exception {
         var checkout = new Checkout();
@@ -39,8 +41,8 @@ public final class Checkout extends AbstractHandler {
                 default -> sell(request);
             };
             response.setContentType("application/json");
-        } catch (IllegalArgumentException | JsonParseException e) {
-            response.setStatus(HttpServletResponse.SC_BAD_REQUEST);
+        } catch (IllegalArgumentException | JsonParseException | Payments.Failure e) {
+            response.setStatus(e instanceof Payments.Failure ? HttpServletResponse.SC_BAD_GATEWAY : HttpServletResponse.SC_BAD_REQUEST);
             response.setContentType("text/plain");
             body = e.getMessage() + "\n";
         }
@@ -50,7 +52,7 @@ public final class Checkout extends AbstractHandler {
         base.setHandled(true);
     }
 
-    private String sell(HttpServletRequest request) throws IOException {
+    private String sell(HttpServletRequest request) throws IOException, Payments.Failure {
         long done = System.nanoTime() + settings.serviceNanos();
         UnaryOperator<String> cart = cart(request);
         long key = whole(cart, "key", 0), quantity = whole(cart, "quantity", 1);
@@ -65,9 +67,13 @@ public final class Checkout extends AbstractHandler {
                 {"order":"%s","key":%s,"quantity":%d,"total_cents":%d,"digest":"%016x","versions":[%s],"receipt":"Order %1$s: %3$d x %s, %4$d cents"}
                 """.formatted(order, Long.toUnsignedString(key), quantity, sale.totalCents(), sale.digest(),
                 sale.versions().stream().map(Long::toUnsignedString).collect(Collectors.joining(",")), sale.venue());
-        // This stands for the wait on a payment provider.
+        // This stands for the rest of a checkout's work.
         for (long left; (left = done - System.nanoTime()) > 0; ) {
             LockSupport.parkNanos(left);
+        }
+        if (payments != null) {
+            String buyer = Objects.requireNonNullElse(request.getHeader("Buyer"), "");
+            payments.pay(order, buyer, sale.totalCents(), "1".equals(request.getHeader("Forktree-Sample")));
         }
         return answer;
     }

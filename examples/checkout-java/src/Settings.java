@@ -10,6 +10,7 @@ final class Settings {
 
     final int port, offers, showOffers, randomWords, sealWords, lookups, writes;
     final long seed, version;
+    final String paymentsUrl;
     private final double meanMillis, sigma;
 
     Settings(Map<String, String> env) {
@@ -26,6 +27,7 @@ final class Settings {
         writes = (int) number(env, "WRITES", 2);
         seed = Long.parseUnsignedLong(env.getOrDefault("DATA_SEED", "1"));
         version = Long.parseUnsignedLong(env.getOrDefault("DATA_VERSION", "1"));
+        paymentsUrl = env.getOrDefault("PAYMENTS_URL", "");
         meanMillis = number(env, "SERVICE_MS", 0);
         double p99 = number(env, "SERVICE_P99_MS", 0);
         sigma = p99 > meanMillis && meanMillis > 0 ? Z99 - Math.sqrt(Math.max(Z99 * Z99 - 2 * Math.log(p99 / meanMillis), 0)) : 0;

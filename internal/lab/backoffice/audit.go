@@ -1,9 +1,10 @@
 package backoffice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"hash/maphash"
+	"hash/fnv"
 	"maps"
 	"slices"
 	"strconv"
@@ -25,110 +26,167 @@ const (
 
 func (b book) String() string { return [...]string{"order", "charge"}[b] }
 
-// An account is all that is known of one buyer. A long run has millions, so
+// An Account is all that is known of one buyer. A long run has millions, so
 // order ids are kept as hashes.
-type account struct {
-	mayHaveRun bool
-	confirmed  uint64 // the order that the buyer was told of, or 0
-	entries    [2]struct {
-		count uint32
-		order uint64
-	}
+type Account struct {
+	MayHaveRun bool     `json:"ran,omitempty"`
+	Books      [2]Entry `json:"books"`
 }
 
-type ledger struct {
-	accounts  map[uint64]account // by the buyer's number
-	anonymous [2]int             // entries that name no buyer, as the sample's would
+// An Entry is a buyer's part of one book.
+type Entry struct {
+	Count     uint32 `json:"count,omitempty"`
+	Order     uint64 `json:"order,omitempty"`     // the last that was entered
+	Confirmed uint64 `json:"confirmed,omitempty"` // the one that must be there, since the buyer was told of it
 }
 
-var seed = maphash.MakeSeed()
+// A Ledger holds the books, and what buyers were told. Those of several machines
+// merge into one. It survives a round trip through JSON.
+type Ledger struct {
+	Accounts  map[uint64]Account `json:"accounts"`  // by the buyer's number
+	Anonymous [2]int             `json:"anonymous"` // entries that name no buyer, as the sample's would
+}
 
-func hash(order string) uint64 { return maphash.String(seed, order) | 1 }
+// NewLedger returns an empty one.
+func NewLedger() *Ledger { return &Ledger{Accounts: map[uint64]Account{}} }
 
-func (l *ledger) enter(b book, buyer, order string) {
+// hash is never 0.
+func hash(order string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(order))
+	return max(h.Sum64(), 1)
+}
+
+func (l *Ledger) enter(b book, buyer, order string) {
 	number, err := strconv.ParseUint(buyer, 10, 64)
 	if err != nil {
-		l.anonymous[b]++
+		l.Anonymous[b]++
 		return
 	}
-	a := l.accounts[number]
-	a.entries[b].count++
-	a.entries[b].order = hash(order)
-	l.accounts[number] = a
+	var a Account
+	a.Books[b] = Entry{Count: 1, Order: hash(order)}
+	l.add(number, a)
 }
 
-func (l *ledger) attempt(r load.Record) {
-	a := l.accounts[r.Buyer]
-	a.mayHaveRun = a.mayHaveRun || r.Transport != load.NoConnection && (!r.Problem || r.MayHaveRun)
+// attempt takes the books in which a confirmed order must be.
+func (l *Ledger) attempt(r load.Record, books ...book) {
+	a := Account{MayHaveRun: r.Transport != load.NoConnection && (!r.Problem || r.MayHaveRun)}
 	if r.Verdict == load.Correct {
-		a.confirmed = hash(r.OrderID)
+		for _, b := range books {
+			a.Books[b].Confirmed = hash(r.OrderID)
+		}
 	}
-	l.accounts[r.Buyer] = a
+	l.add(r.Buyer, a)
 }
 
-// wrongs counts each kind of disagreement between the books and what buyers were told.
-func (l *ledger) wrongs(books ...book) map[string]int {
+func (l *Ledger) add(buyer uint64, more Account) {
+	a := l.Accounts[buyer]
+	a.MayHaveRun = a.MayHaveRun || more.MayHaveRun
+	for b, entry := range more.Books {
+		old := a.Books[b]
+		a.Books[b] = Entry{old.Count + entry.Count, cmp.Or(entry.Order, old.Order), cmp.Or(entry.Confirmed, old.Confirmed)}
+	}
+	l.Accounts[buyer] = a
+}
+
+// Merge adds what another machine knows.
+func (l *Ledger) Merge(other *Ledger) {
+	for buyer, a := range other.Accounts {
+		l.add(buyer, a)
+	}
+	for b, count := range other.Anonymous {
+		l.Anonymous[b] += count
+	}
+}
+
+// wrongs counts each kind of disagreement between a book and what buyers were told.
+func (l *Ledger) wrongs(b book) map[string]int {
 	found := map[string]int{}
-	for _, b := range books {
-		if l.anonymous[b] > 0 {
-			found[fmt.Sprintf("%ss were made by a warm-up or a sample", b)] = l.anonymous[b]
-		}
-		for _, a := range l.accounts {
-			switch entry := a.entries[b]; {
-			case entry.count > 1:
-				found[fmt.Sprintf("buyers had their %s doubled", b)]++
-			case a.confirmed != 0 && entry.order != a.confirmed:
-				found[fmt.Sprintf("confirmed %ss were lost", b)]++
-			case entry.count > 0 && !a.mayHaveRun:
-				found[fmt.Sprintf("%ss were made for requests that were said not to have run", b)]++
-			}
+	if l.Anonymous[b] > 0 {
+		found[fmt.Sprintf("%ss were made by a warm-up or a sample", b)] = l.Anonymous[b]
+	}
+	for _, a := range l.Accounts {
+		switch entry := a.Books[b]; {
+		case entry.Count > 1:
+			found[fmt.Sprintf("buyers had their %s doubled", b)]++
+		case entry.Confirmed != 0 && entry.Order != entry.Confirmed:
+			found[fmt.Sprintf("confirmed %ss were lost", b)]++
+		case entry.Count > 0 && !a.MayHaveRun:
+			found[fmt.Sprintf("%ss were made for requests that were said not to have run", b)]++
 		}
 	}
 	return found
 }
 
-// Attempt enters what a buyer was told.
-func (o *Office) Attempt(r load.Record) {
-	if o.Database != nil {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.ledger.attempt(r)
-	}
-}
-
-// Audit follows the last Attempt. It adds its findings to what a report is made
-// from, as breaches of the promise of one response.
-func (o *Office) Audit(ctx context.Context, seen *report.Observations) error {
-	if len(o.extras) == 0 {
-		return nil
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	summary := "extras: " + strings.Join(o.extras, ", ")
-	if o.extras.Has(Ticker) {
-		summary += fmt.Sprintf("; prices were read %d times", o.priceReads.Load())
-	}
-	if o.Database != nil {
-		var buyer, order string
-		rows, _ := o.Database.Query(ctx, "SELECT buyer, id FROM orders") // ForEachRow returns the error
-		read, err := pgx.ForEachRow(rows, []any{&buyer, &order}, func() error {
-			o.ledger.enter(orders, buyer, order)
-			return nil
-		})
-		if err != nil {
-			return fmt.Errorf("read the orders: %w", err)
+// Audit adds its findings to what a report is made from, as breaches of the promise of one response.
+func (l *Ledger) Audit(seen *report.Observations) {
+	for _, b := range []book{orders, charges} {
+		var entries, unconfirmed uint32
+		for _, a := range l.Accounts {
+			entries += a.Books[b].Count
+			if a.Books[b].Confirmed == 0 {
+				unconfirmed += a.Books[b].Count
+			}
 		}
-		summary += fmt.Sprintf("; %d orders were audited", read.RowsAffected())
-		books := []book{orders}
-		if o.extras.Has(Payments) {
-			books = append(books, charges)
+		if entries > 0 {
+			seen.Notes = append(seen.Notes, fmt.Sprintf("%d %ss were audited; the buyers of %d got no correct answer", entries, b, unconfirmed))
 		}
-		wrongs := o.ledger.wrongs(books...)
+		wrongs := l.wrongs(b)
 		for _, wrong := range slices.Sorted(maps.Keys(wrongs)) {
 			seen.Promises.OneResponse += wrongs[wrong]
 			seen.Violations = append(seen.Violations, fmt.Sprintf("one_response: %d %s", wrongs[wrong], wrong))
 		}
 	}
-	seen.Notes = append(seen.Notes, summary)
+}
+
+// Attempt enters what a buyer was told.
+func (o *Office) Attempt(r load.Record) {
+	var books []book
+	if o.extras.Has(Orders) {
+		books = append(books, orders)
+	}
+	if o.paying[r.Function] != nil {
+		books = append(books, charges)
+	}
+	if len(books) > 0 {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.ledger.attempt(r, books...)
+	}
+}
+
+// TakeLedger follows the last Attempt, and leaves the office an empty one.
+func (o *Office) TakeLedger() *Ledger {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	taken := o.ledger
+	o.ledger = NewLedger()
+	return taken
+}
+
+// Audit takes the ledger, enters the database's orders, and audits it.
+func (o *Office) Audit(ctx context.Context, seen *report.Observations) error {
+	ledger := o.TakeLedger()
+	if len(o.extras) > 0 {
+		seen.Notes = append(seen.Notes, "extras: "+strings.Join(o.extras, ", "))
+	}
+	if o.extras.Has(Ticker) {
+		seen.Notes = append(seen.Notes, fmt.Sprintf("prices were read %d times", o.priceReads.Load()))
+	}
+	if len(o.paying) > 0 {
+		seen.Notes = append(seen.Notes, fmt.Sprintf("samples made %d dry runs of a payment", o.dryRuns.Load()))
+	}
+	if o.Database != nil {
+		var buyer, order string
+		rows, _ := o.Database.Query(ctx, "SELECT buyer, id FROM orders") // ForEachRow returns the error
+		_, err := pgx.ForEachRow(rows, []any{&buyer, &order}, func() error {
+			ledger.enter(orders, buyer, order)
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("read the orders: %w", err)
+		}
+	}
+	ledger.Audit(seen)
 	return nil
 }

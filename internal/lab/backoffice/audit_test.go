@@ -21,12 +21,14 @@ func TestLedger(t *testing.T) {
 		{[]load.Record{confirmed}, []string{"b"}, "map[confirmed charges were lost:1]"},
 		{[]load.Record{refused}, []string{"a"}, "map[charges were made for requests that were said not to have run:1]"},
 	} {
-		l := ledger{accounts: map[uint64]account{}}
+		l := NewLedger()
 		for _, r := range c.told {
-			l.attempt(r)
+			l.attempt(r, charges)
 		}
 		for _, order := range c.entries {
-			l.enter(charges, "0", order)
+			provider := NewLedger() // each on another machine
+			provider.enter(charges, "0", order)
+			l.Merge(provider)
 		}
 		if got := fmt.Sprint(l.wrongs(charges)); got != c.want {
 			t.Errorf("%+v with %v: got %s", c.told, c.entries, got)

@@ -1,19 +1,18 @@
-// Package backoffice runs what the checkout's extras call: a database, a payment
+// Package backoffice runs what the checkout calls: a database, a payment
 // provider and a price list. Afterwards it audits the orders and the charges.
 package backoffice
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/lab/database"
+	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
@@ -36,11 +35,6 @@ func (e Extras) Has(extra string) bool {
 	return slices.Contains(e, extra) || extra == Orders && slices.Contains(e, Payments)
 }
 
-// BuildTags returns those that the checkout needs.
-func (e Extras) BuildTags() []string {
-	return slices.DeleteFunc([]string{AfterFunc, Ticker, Orders}, func(tag string) bool { return !e.Has(tag) })
-}
-
 // Secret is the name under which the checkout looks for its database.
 const Secret = "orders"
 
@@ -51,61 +45,84 @@ type Office struct {
 	Database *database.Server // nil without Orders
 
 	extras     Extras
+	paying     map[string]*scenario.Function // by name
 	host       string
-	server     http.Server
+	stop       func()
 	priceReads atomic.Int64
+	dryRuns    atomic.Int64
 
 	mu     sync.Mutex
-	ledger ledger
+	ledger *Ledger
 }
 
-// Open starts what the extras need.
-func Open(ctx context.Context, extras Extras) (*Office, error) {
-	for _, extra := range extras {
+// New returns the office at an address, whose port may be 0 if it is this process that opens it.
+func New(s *scenario.Scenario, extras Extras, host string) *Office {
+	o := &Office{extras: extras, paying: map[string]*scenario.Function{}, host: host, stop: func() {}, ledger: NewLedger()}
+	for _, f := range s.Functions {
+		if f.Payment > 0 || extras.Has(Payments) {
+			o.paying[f.Name] = &f
+		}
+	}
+	return o
+}
+
+// Open starts what the checkouts call.
+func (o *Office) Open(ctx context.Context) error {
+	for _, extra := range o.extras {
 		if !slices.Contains(All, extra) {
-			return nil, fmt.Errorf("there is no extra %q; choose from %s", extra, strings.Join(All, ", "))
+			return fmt.Errorf("there is no extra %q; choose from %s", extra, strings.Join(All, ", "))
 		}
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", o.host)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	o := &Office{extras: extras, host: listener.Addr().String(), ledger: ledger{accounts: map[uint64]account{}}}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /prices", func(http.ResponseWriter, *http.Request) { o.priceReads.Add(1) }) // none changes, as the oracle assumes
-	mux.HandleFunc("POST /charges", func(_ http.ResponseWriter, r *http.Request) {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.ledger.enter(charges, r.FormValue("buyer"), r.FormValue("order"))
-	})
-	o.server.Handler = mux
-	go o.server.Serve(listener) // until Close
-	if extras.Has(Orders) {
+	serving, cancel := context.WithCancel(context.Background())
+	o.host = listener.Addr().String()
+	o.stop = func() {
+		cancel()
+		listener.Close()
+	}
+	go o.serve(serving, listener)
+	if o.extras.Has(Orders) {
 		if o.Database, err = database.Start(ctx, schema); err != nil {
-			return nil, errors.Join(err, o.server.Close())
+			o.stop()
 		}
 	}
-	return o, nil
+	return err
 }
 
 // Close stops it all, and deletes the database.
 func (o *Office) Close() {
-	o.server.Close()
+	o.stop()
 	if o.Database != nil {
 		o.Database.Stop()
 	}
 }
 
-// Configure gives the checkout's manifest what the extras need.
+// BuildTags returns those that the Go checkout needs.
+func (o *Office) BuildTags() []string {
+	tags := slices.DeleteFunc([]string{AfterFunc, Ticker, Orders}, func(tag string) bool { return !o.extras.Has(tag) })
+	if len(o.paying) > 0 {
+		tags = append(tags, Payments)
+	}
+	return tags
+}
+
+// Audits reports whether there will be orders or charges, for which buyers must be named.
+func (o *Office) Audits() bool { return o.extras.Has(Orders) || len(o.paying) > 0 }
+
+// Configure lets a function's checkout reach the office.
 func (o *Office) Configure(fn *manifest.Function) {
-	if o.extras.Has(Ticker) || o.extras.Has(Payments) {
+	pays := o.paying[fn.Name] != nil
+	if o.extras.Has(Ticker) || pays {
 		fn.AllowHosts = []string{o.host}
 	}
 	if o.extras.Has(Ticker) {
 		fn.Env["PRICES_URL"], fn.BackgroundHosts = "http://"+o.host+"/prices", []string{o.host}
 	}
-	if o.extras.Has(Payments) {
-		fn.Env["PAYMENTS_URL"] = "http://" + o.host + "/charges"
+	if pays {
+		fn.Env["PAYMENTS_URL"] = "http://" + o.host + "/charges/" + fn.Name
 	}
 	if o.extras.Has(Orders) {
 		fn.Databases = []string{Secret}

@@ -187,7 +187,7 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 }
 
 func (r *run) launchGenerator(ctx context.Context) (*load.Process, error) {
-	job := load.Job{Scenario: r.Scenario, Gateways: map[string]string{}, RecordPath: r.recordPath(), NameBuyers: r.Extras.Has(backoffice.Orders)}
+	job := load.Job{Scenario: r.Scenario, Gateways: map[string]string{}, RecordPath: r.recordPath(), NameBuyers: r.office.Audits()}
 	for _, n := range r.cluster.Nodes {
 		job.Gateways[n.Name] = n.GatewayURL()
 	}

@@ -18,6 +18,9 @@ const example = "examples/checkout"
 // published during a run, which must not outlast that.
 const longestWarmup = 6 * time.Second
 
+// requestsToCompile is what docs/cloned-servers.md advises where the sample calls a host, and is safe to repeat.
+var requestsToCompile = map[scenario.Runtime]int{scenario.RuntimeNode: 8000, scenario.RuntimeJava: 30_000}
+
 // FindCheckout returns the root of forktree's source: the one that holds the
 // working directory, or else one of the hints, or else the running program.
 func FindCheckout(hints ...string) (string, error) {
@@ -40,6 +43,9 @@ func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, 
 	fn.Concurrency = f.Concurrency
 	if fn.Runtime == manifest.RuntimeProcess && dataVersion > 1 {
 		fn.WarmupRequests = int(longestWarmup / max(f.Service, time.Millisecond))
+	} else if fn.Runtime == manifest.RuntimeProcess && f.Payment > 0 && fn.WarmupRequests == 0 {
+		const callTime = 2 * time.Millisecond
+		fn.WarmupRequests = min(requestsToCompile[f.Runtime], f.Lanes()*int(fn.WarmupTimeout/2/(f.Service+callTime)))
 	}
 	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)
 	fn.MaxBodyBytes = max(fn.MaxBodyBytes, int64(f.RequestKB+1)<<10)

@@ -17,7 +17,7 @@ func TestEveryExtra(t *testing.T) {
 	o.Extras = backoffice.All
 	result := mustRun(t, o)
 	requireSound(t, result)
-	if notes := strings.Join(result.Notes, "\n"); !strings.Contains(notes, "audited") || strings.Contains(notes, " 0 orders") || strings.Contains(notes, " 0 times") {
+	if notes := strings.Join(result.Notes, "\n"); !strings.Contains(notes, "orders were audited") || strings.Contains(notes, " 0 orders") || strings.Contains(notes, " 0 times") {
 		t.Errorf("the extras did not run: %s", notes)
 	}
 }

@@ -42,7 +42,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	r.undo = append(r.undo, remove)
-	if r.office, err = backoffice.Open(ctx, r.Extras); err != nil {
+	r.office = backoffice.New(r.Scenario, r.Extras, "127.0.0.1:0")
+	if err := r.office.Open(ctx); err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.office.Close)
@@ -74,7 +75,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 
 func (r *run) build(ctx context.Context) (err error) {
 	dir := filepath.Join(r.Checkout, example)
-	if r.examples, err = BuildExamples(ctx, r.Scenario, dir, r.Extras.BuildTags()...); err != nil {
+	if r.examples, err = BuildExamples(ctx, r.Scenario, dir, r.office.BuildTags()...); err != nil {
 		return err
 	}
 	if r.Policy.Knative {

@@ -38,7 +38,7 @@ func (m *machine) cluster(prefer int) *client.Client {
 // conductSetUp brings the fleet to the state in which the scenario begins, as
 // bench does, and announces the start.
 func (m *machine) conductSetUp(ctx context.Context) (err error) {
-	if m.examples, err = bench.BuildExamples(ctx, m.Scenario, m.Example); err != nil {
+	if m.examples, err = bench.BuildExamples(ctx, m.Scenario, m.Example, m.office.BuildTags()...); err != nil {
 		return err
 	}
 	var publishers [][]string
@@ -96,6 +96,7 @@ func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*a
 
 	began := time.Now()
 	fn := bench.Configure(m.examples[f.Runtime].Manifest, m.Scenario, f, version)
+	m.office.Configure(&fn)
 	m.Policy.Configure(&fn)
 	published, err := m.cluster(node).Deploy(ctx, fn, m.examples[f.Runtime].Artifact, nil)
 	m.checker.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})

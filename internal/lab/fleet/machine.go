@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/host"
@@ -79,6 +80,7 @@ type machine struct {
 	process  *nodeProcess // nil without a node
 	switches *labnode.Switches
 	checker  *check.Checker
+	office   *backoffice.Office
 	examples bench.Examples // if it conducts
 	cpu      host.CPUMeter
 	bare     int64 // the bytes that the node held before the first deploy
@@ -103,6 +105,10 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 	}
 	finish := sync.OnceValue(m.checker.Finish)
 	defer finish()
+	if err := m.openOffice(ctx); err != nil {
+		return nil, err
+	}
+	defer m.office.Close()
 	if err := m.serveFleetClock(ctx); err != nil {
 		return nil, err
 	}
@@ -126,7 +132,12 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 				return nil, fmt.Errorf("read the load generator's record: %w", err)
 			}
 			m.checker.Record(m.summary.Start, record)
+			record.Buyer += m.firstBuyer()
+			m.office.Attempt(record)
 		}
+	}
+	if m.office.Audits() {
+		m.summary.Ledger = m.office.TakeLedger()
 	}
 	m.summarize(finish)
 	m.until(ctx, m.length()+farewell)
@@ -306,6 +317,7 @@ func (m *machine) play(ctx context.Context) error {
 func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
 	job := load.Job{
 		Scenario: m.Scenario, Share: *m.Load, Gateways: map[string]string{}, RecordPath: m.recordPath(), Patience: m.Settle, Overtime: farewell / 2,
+		NameBuyers: m.office.Audits(), FirstBuyer: m.firstBuyer(),
 	}
 	for i, n := range m.Layout.Nodes {
 		if m.Load.Fraction(n.SiteIndex) > 0 {

@@ -80,6 +80,7 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 	}
 	verdict := m.judge(faults)
 	verdict.AddTo(&m.seen)
+	m.auditCharges()
 	m.seen.Functions = map[string]report.FunctionObservations{}
 	for _, f := range s.Functions {
 		m.seen.Functions[f.Name] = m.function(f.Name, verdict.Instances[f.Name])

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
@@ -20,11 +21,26 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// Each machine is an address of its own in 127/8, drawn so that runs do not meet.
 func TestRehearsalOnOneMachine(t *testing.T) {
-	dir, binary := t.TempDir(), clustertest.LabBinary(t)
 	s, _ := quietRun(t)
 	s.Events = []scenario.Event{{At: time.Second, Do: scenario.Kill, Target: scenario.AnyNode, Count: 1}}
+	if result := rehearse(t, s); len(result.Events[0].Hit) != 1 {
+		t.Errorf("the events were %v", result.Events)
+	}
+}
+
+func TestRehearsalWithPayments(t *testing.T) {
+	s, _ := quietRun(t)
+	s.Functions[0].Payment = 10 * time.Millisecond
+	result := rehearse(t, s)
+	if !strings.Contains(strings.Join(result.Notes, "\n"), "charges were audited") {
+		t.Errorf("no charge was audited: %q", result.Notes)
+	}
+}
+
+// rehearse makes each machine an address of its own in 127/8, drawn so that runs do not meet.
+func rehearse(t *testing.T, s *scenario.Scenario) *report.Report {
+	dir, binary := t.TempDir(), clustertest.LabBinary(t)
 	layout, network := Layout{Nodes: s.Fleet.Nodes(), Port: 7700}, rand.IntN(1<<14)
 	for i := range layout.Nodes {
 		layout.Hosts = append(layout.Hosts, fmt.Sprintf("127.%d.%d.%d", 128+network>>8, network&255, i+1))
@@ -66,7 +82,7 @@ func TestRehearsalOnOneMachine(t *testing.T) {
 		t.Fatal(err)
 	}
 	f := result.Functions["checkout"]
-	if len(result.Violations) > 0 || f.Good+f.Late == 0 || f.PeakInstances < 2 || len(result.Events[0].Hit) != 1 {
+	if len(result.Violations) > 0 || f.Good+f.Late == 0 || f.PeakInstances < 2 {
 		t.Errorf("%d answers from %d instances, events %v, violations %q", f.Good+f.Late, f.PeakInstances, result.Events, result.Violations)
 	}
 	// A crowded machine may make the generator lag, but nothing may be missing.
@@ -75,4 +91,5 @@ func TestRehearsalOnOneMachine(t *testing.T) {
 			t.Error(reason)
 		}
 	}
+	return result
 }

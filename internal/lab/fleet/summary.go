@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/report"
@@ -24,7 +25,7 @@ const (
 )
 
 // A Summary is all that one machine has to say of a run. Its file is under
-// 50 KB for a scenario like those of the repository.
+// 50 KB for a scenario like those of the repository, and some 30 bytes more for each payment.
 type Summary struct {
 	Node      string    `json:"node,omitempty"`
 	Policy    string    `json:"policy"`
@@ -44,12 +45,13 @@ type Summary struct {
 	// LateS is how long after the start a machine that offers load heard of it.
 	LateS float64 `json:"late_s,omitempty"`
 
-	Load      *load.Summary   `json:"load,omitempty"`
-	History   check.History   `json:"history"`
-	Earlier   []check.History `json:"earlier,omitempty"` // up to each loss of power
-	Published []Published     `json:"published,omitempty"`
-	Hits      []Hit           `json:"hits,omitempty"`
-	Notes     []string        `json:"notes,omitempty"`
+	Load      *load.Summary      `json:"load,omitempty"`
+	History   check.History      `json:"history"`
+	Earlier   []check.History    `json:"earlier,omitempty"` // up to each loss of power
+	Published []Published        `json:"published,omitempty"`
+	Ledger    *backoffice.Ledger `json:"ledger,omitempty"`
+	Hits      []Hit              `json:"hits,omitempty"`
+	Notes     []string           `json:"notes,omitempty"`
 
 	Roots     []string                `json:"roots,omitempty"` // functions whose image was whole at the start
 	Flows     []Flow                  `json:"flows,omitempty"` // they sum to what moved after the start

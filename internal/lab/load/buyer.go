@@ -54,7 +54,7 @@ func (g *generator) encode(b *buyer, n *node) []byte {
 	out := append(append(g.out[:0], "POST /function/"...), f.Name...)
 	out = append(append(out, "/ HTTP/1.1\r\nHost: "...), n.host...)
 	if g.job.NameBuyers {
-		out = strconv.AppendUint(append(out, "\r\nBuyer: "...), b.number, 10)
+		out = strconv.AppendUint(append(out, "\r\nBuyer: "...), g.job.FirstBuyer+b.number, 10)
 	}
 	out = append(out, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	out = strconv.AppendInt(out, int64(len(g.body)), 10)
@@ -97,7 +97,8 @@ func (f *function) judge(b *buyer, resp *response, r *Record) {
 	}
 	if readProblem(resp, r); !r.Problem {
 		r.Why = fmt.Sprintf("status %d with %.120q", resp.status, resp.body)
-		if r.Instance != "" {
+		unpaid := f.Payment > 0 && resp.status == http.StatusBadGateway && bytes.HasPrefix(resp.body, []byte("the payment failed: "))
+		if r.Instance != "" && !unpaid {
 			r.Verdict = Incorrect
 		}
 	}

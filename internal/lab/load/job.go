@@ -35,8 +35,9 @@ type Job struct {
 	Start time.Time `json:"start,omitzero"`
 	// RecordPath is where every attempt's Record goes; empty for nowhere.
 	RecordPath string `json:"record_path,omitempty"`
-	// NameBuyers sends each buyer's number in the header Buyer.
-	NameBuyers bool `json:"name_buyers,omitempty"`
+	// NameBuyers sends each buyer's number, added to FirstBuyer, in the header Buyer.
+	NameBuyers bool   `json:"name_buyers,omitempty"`
+	FirstBuyer uint64 `json:"first_buyer,omitempty"`
 	// Patience is how long a request may stay unanswered once it is sent. It is
 	// scenario.Settle if zero.
 	Patience time.Duration `json:"patience_ns,omitempty"`

@@ -68,7 +68,7 @@ func (t Transport) String() string {
 type Verdict uint8
 
 const (
-	Unchecked Verdict = iota // there was no response, or it was the platform's error
+	Unchecked Verdict = iota // there was no response, or it was the platform's error or a failed payment
 	Correct
 	Incorrect // an instance's own error counts, since every request is valid
 )

@@ -67,7 +67,7 @@ func (p Policy) Announced(s *scenario.Scenario, function int) int {
 func (p Policy) peak(s *scenario.Scenario, function int) int {
 	f, total := s.Functions[function], 0
 	for _, share := range s.SiteShares(function) {
-		total += int(math.Ceil(demand.Staff(share * f.Traffic.PeakRate() * f.Service.Seconds() / float64(f.Lanes()))))
+		total += int(math.Ceil(demand.Staff(share * f.Traffic.PeakRate() * (f.Service + f.Payment).Seconds() / float64(f.Lanes()))))
 	}
 	return min(f.Quota, max(total, f.Start.Instances))
 }

@@ -24,6 +24,7 @@ const (
 	maxNodes     = 100_000
 	maxInstances = 10_000_000
 	maxRate      = 1e9
+	maxPayment   = 2 * time.Second
 	maxSkew      = 10
 	maxMbit      = 1e8
 )
@@ -116,7 +117,7 @@ func parseScenario(v value) *Scenario {
 
 func parseFleet(v value) Fleet {
 	v.mapping("sites", "site_link_mbit", "node_link_mbit", "site_rtt_ms", "node_rtt_ms",
-		"link_slots", "instances_per_node", "node_memory_mb", "standby_mb", "slow_nodes", "fence_after_s")
+		"link_slots", "instances_per_node", "node_memory_mb", "standby_mb", "disk_cache_mb", "disk_mb_s", "slow_nodes", "fence_after_s")
 	f := Fleet{
 		Sites:            parseSites(v.key("sites").required()),
 		SiteLinkMbit:     v.key("site_link_mbit").number(10_000, 0.001, maxMbit),
@@ -125,6 +126,8 @@ func parseFleet(v value) Fleet {
 		LinkSlots:        v.key("link_slots").integer(16, 0, 65535),
 		InstancesPerNode: v.key("instances_per_node").integer(8, 1, 65535),
 		NodeMemoryMB:     v.key("node_memory_mb").integer(0, 1, 1<<30),
+		DiskCacheMB:      v.key("disk_cache_mb").integer(1024, 0, 1<<30),
+		DiskMBPerS:       v.key("disk_mb_s").number(1000, 0.001, maxMbit),
 		FenceAfter:       v.key("fence_after_s").duration(time.Second, 0, 0.001),
 	}
 	if standby := v.key("standby_mb"); standby.present() {
@@ -171,7 +174,7 @@ var functionName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 func parseFunction(v value, fleet Fleet) Function {
 	v.name = "a function"
 	v.mapping("name", "runtime", "concurrency", "heap_mb", "incompressible", "working_set", "cold_start_s", "service_ms", "service_p99_ms",
-		"lookups", "writes", "request_kb", "quota", "start", "traffic")
+		"payment_ms", "lookups", "writes", "request_kb", "quota", "start", "traffic")
 	f := Function{
 		Name:           v.key("name").required().text(""),
 		Concurrency:    v.key("concurrency").integer(0, 1, MaxConcurrency),
@@ -181,6 +184,7 @@ func parseFunction(v value, fleet Fleet) Function {
 		ColdStart:      v.key("cold_start_s").duration(time.Second, 4, 0),
 		Service:        v.key("service_ms").required().duration(time.Millisecond, 1, 0.001),
 		ServiceP99:     v.key("service_p99_ms").duration(time.Millisecond, 0, 0.001),
+		Payment:        v.key("payment_ms").duration(time.Millisecond, 0, 0),
 		Lookups:        v.key("lookups").integer(20, 0, 10_000),
 		Writes:         v.key("writes").integer(0, 0, 10_000),
 		RequestKB:      v.key("request_kb").number(0, 0, 16<<10),
@@ -198,6 +202,9 @@ func parseFunction(v value, fleet Fleet) Function {
 	// No log-normal has a 99th percentile above exp(2.326²/2) times its mean.
 	if f.ServiceP99 != 0 && (f.ServiceP99 < f.Service || float64(f.ServiceP99) > 14.9*float64(f.Service)) {
 		v.key("service_p99_ms").failf("service_p99_ms must be from 1 to 14.9 times service_ms, or no log-normal fits both")
+	}
+	if f.Payment > maxPayment {
+		v.key("payment_ms").failf("payment_ms may be at most %d, since the checkout gives up on a payment after 5 s", maxPayment.Milliseconds())
 	}
 	if fleet.NodeMemoryMB > 0 && f.HeapMB > fleet.NodeMemoryMB {
 		v.key("heap_mb").failf("heap_mb does not fit in node_memory_mb, which is %d", fleet.NodeMemoryMB)

@@ -48,7 +48,7 @@ func TestDocumentedExample(t *testing.T) {
 		Name: "example", Seed: 1, Deadline: 250 * ms, Score: Window{2 * s, 12 * s},
 		Fleet: Fleet{
 			Sites: []int{4, 4}, SiteLinkMbit: 10000, NodeLinkMbit: 10000, MinSiteRTT: 10 * ms, MaxSiteRTT: 60 * ms,
-			NodeRTT: ms / 5, LinkSlots: 16, InstancesPerNode: 8, NodeMemoryMB: 4096,
+			NodeRTT: ms / 5, LinkSlots: 16, InstancesPerNode: 8, NodeMemoryMB: 4096, DiskCacheMB: 1024, DiskMBPerS: 1000,
 		},
 		Functions: []Function{{
 			Name: "checkout", HeapMB: 600, Incompressible: 0.3, WorkingSet: 1, ColdStart: 4 * s, Service: 3 * ms, ServiceP99: 9 * ms,

@@ -39,9 +39,11 @@ type Fleet struct {
 	MaxSiteRTT       time.Duration
 	NodeRTT          time.Duration // inside a site
 	LinkSlots        int
-	InstancesPerNode int  // shared by all functions
-	NodeMemoryMB     int  // 0 means no limit
-	StandbyMB        *int // the most that a node keeps filled for functions that it is not running; nil leaves that to the node
+	InstancesPerNode int     // shared by all functions
+	NodeMemoryMB     int     // 0 means no limit
+	StandbyMB        *int    // the most that a node keeps filled for functions that it is not running; nil leaves that to the node
+	DiskCacheMB      int     // the most that a node caches on its disk, beside stored copies
+	DiskMBPerS       float64 // bounds a node's reads of cached images, where nodes share a machine
 	Slow             SlowNodes
 	FenceAfter       time.Duration // of silence, before a node whose rights are needed is powered off; 0 means never
 }
@@ -57,6 +59,7 @@ type Function struct {
 	ColdStart      time.Duration
 	Service        time.Duration // the mean
 	ServiceP99     time.Duration // 0 means that every request takes Service
+	Payment        time.Duration // the mean of a call to the payment provider, on top of Service; 0 means no call
 	Lookups        int
 	Writes         int
 	RequestKB      float64 // 0 means no padding

@@ -43,6 +43,7 @@ type Costs struct {
 	GatewayCPU   time.Duration `yaml:"gateway_cpu"`   // HTTP, at the node where it enters
 	ForwardCPU   time.Duration `yaml:"forward_cpu"`   // at each end of a hop between nodes
 	InstanceCPU  time.Duration `yaml:"instance_cpu"`  // the hand-over and the function's own work
+	CallCPU      time.Duration `yaml:"call_cpu"`      // a payment, in the instance and its node
 	GeneratorCPU time.Duration `yaml:"generator_cpu"` // counts only with SharedCores
 	// A new clone maps and copies pages. Its first run takes FirstRunCPU more,
 	// and its nth that divided by the root of n.
@@ -161,7 +162,7 @@ func FleetCosts() Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	return Costs{
 		Hardware: Hardware{Cores: 8, Speed: 1, StandingQueue: 1300 * us}, CrowdedWake: 1200 * us,
-		GatewayCPU: 161 * us, ForwardCPU: 100 * us, InstanceCPU: 422 * us, GeneratorCPU: 62 * us,
+		GatewayCPU: 161 * us, ForwardCPU: 100 * us, InstanceCPU: 422 * us, CallCPU: 500 * us, GeneratorCPU: 62 * us,
 		FirstRunCPU: 1100 * us, HandOver: 226 * us, RequestBytes: 300, ReplyBytes: 900,
 		Fork: 4 * ms, Waiting: 2, Spawn: 7 * ms, ForkCPU: 8 * ms, Exit: 3 * ms, PrivateMB: 42,
 		OverheadMB: 42, CodeMB: 22, HeapPacked: 0.58, RestPacked: 0.36,

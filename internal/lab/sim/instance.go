@@ -151,7 +151,7 @@ func (l *lane) run() {
 		l.finishing = true
 		l.runs++
 		mapping := time.Duration(float64(d.fn.costs.FirstRunCPU) / math.Sqrt(float64(l.runs)))
-		took = d.serviceTime() + d.hardware.slowed(d.fn.costs.HandOver+mapping)
+		took = l.serviceTime() + d.hardware.slowed(d.fn.costs.HandOver+mapping)
 		took += d.compute(d.machine, d.fn.costs.InstanceCPU+mapping, instanceWakes)
 	}
 	d.schedule(d.now+took, d.node, l)
@@ -184,14 +184,17 @@ func (l *lane) nextFault() time.Duration {
 	return 0
 }
 
-// serviceTime is constant, or log-normal with the given mean and 99th percentile.
-func (d *deployment) serviceTime() time.Duration {
-	if d.fn.ServiceP99 <= d.fn.Service {
-		return d.fn.Service
+// serviceTime draws how long a request holds its lane. The sample waits for no payment.
+func (l *lane) serviceTime() time.Duration {
+	d, took := l.pool, l.pool.fn.Service
+	if d.fn.ServiceP99 > took {
+		took = d.fn.ServiceTime(d.random.NormFloat64())
 	}
-	const z99 = 2.3263
-	sigma := z99 - math.Sqrt(max(0, z99*z99-2*math.Log(float64(d.fn.ServiceP99)/float64(d.fn.Service))))
-	return time.Duration(float64(d.fn.Service) * math.Exp(sigma*d.random.NormFloat64()-sigma*sigma/2))
+	if d.fn.Payment > 0 && l.job != nil {
+		call := d.fn.costs.CallCPU
+		took += d.fn.PaymentTime(d.random.NormFloat64()) + d.hardware.slowed(call) + d.compute(d.machine, call, instanceWakes)
+	}
+	return took
 }
 
 func (l *lane) finish() {

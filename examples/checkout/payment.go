@@ -1,0 +1,68 @@
+//go:build payments || orders
+
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/forktree/forktree/sdk"
+)
+
+var (
+	paymentsURL = os.Getenv("PAYMENTS_URL")
+	provider    = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+)
+
+type charge struct {
+	Order  string `json:"order"`
+	Buyer  string `json:"buyer"`
+	Cents  uint64 `json:"cents"`
+	DryRun bool   `json:"dry_run"`
+}
+
+// pay never tries again, since a call that failed may have charged the buyer.
+func pay(_ *shop, r *http.Request, o *order) error {
+	if paymentsURL == "" {
+		return nil
+	}
+	began := now()
+	if err := callProvider(r, charge{o.Order, r.Header.Get("Buyer"), o.TotalCents, sdk.IsSample(r)}); err != nil {
+		return fmt.Errorf("%w: %w", errPayment, err)
+	}
+	o.paying = now() - began
+	return nil
+}
+
+func callProvider(r *http.Request, c charge) error {
+	body, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(r.Context(), http.MethodPost, paymentsURL, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := provider.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return err
+	}
+	var verdict struct {
+		Approved bool `json:"approved"`
+	}
+	if response.StatusCode != http.StatusOK || json.Unmarshal(body, &verdict) != nil || !verdict.Approved {
+		return errors.New("it was not approved, with status " + response.Status)
+	}
+	return nil
+}
