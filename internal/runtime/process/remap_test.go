@@ -69,6 +69,10 @@ func TestChildIsSureOfAPageThatWasFreedBeforeItsFork(t *testing.T) {
 	remapping{work: "forks", apart: true, mayBeUnsure: 0.05}.run(t, []string{"full-shared"})
 }
 
+func TestServerThatFreesAndForksOnEachRequestIsNeverKilled(t *testing.T) {
+	remapping{work: "prune", apart: true}.run(t, []string{"lazy", "lazy-shared", "full-shared"})
+}
+
 // run has each of many new clones of the remapper do its work once.
 func (r remapping) run(t *testing.T, modes []string) {
 	for _, mode := range modes {

@@ -73,6 +73,14 @@ func (list Extents) with(others Extents) Extents {
 	return list
 }
 
+func (list Extents) asUnsure(unsure bool) Extents {
+	list = slices.Clone(list)
+	for i := range list {
+		list[i].unsure = unsure
+	}
+	return list
+}
+
 // around returns the run of pages that is best filled together with the one at
 // addr: what lies next to it in the same window of the snapshot's memory, or
 // else in the same gap.

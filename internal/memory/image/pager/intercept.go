@@ -89,7 +89,7 @@ func (p *Pager) supervise() error {
 		return err
 	}
 	waitErr := raw.Read(func(uintptr) bool {
-		for err == nil && hasCall(fd) {
+		for err == nil && readable(fd) { // receiving blocks, whatever the descriptor's flags
 			err = p.answer(fd)
 		}
 		return err != nil
@@ -97,9 +97,8 @@ func (p *Pager) supervise() error {
 	return cmp.Or(waitErr, err)
 }
 
-// hasCall is needed because receiving blocks, whatever the descriptor's flags.
-func hasCall(listener int) bool {
-	for fds := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}; ; {
+func readable(fd int) bool {
+	for fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}; ; {
 		if _, err := unix.Poll(fds, 0); err != unix.EINTR {
 			return fds[0].Revents&unix.POLLIN != 0
 		}

@@ -27,24 +27,32 @@ type ledger struct {
 	contested Extents
 	immovable Extents // unsure pages that a call has been free to move
 
-	marks, settledMarks int       // how many the process has been given (see marks.go), and had when the ledger settled
-	freed               []freeing // since then; at most maxFreeings
+	marks, settledMarks int          // how many the process has been given (see marks.go), and had when the ledger settled
+	freed               []freeing    // since then; at most maxFreeings
+	inherited           *inheritance // of a child whose marks have yet to be read
 }
 
-// A freeing is a removal that came before every fork whose child has the mark.
+// A freeing is a removal that may have come before a fork or after it.
 type freeing struct {
-	start, end uint64
-	mark       int
+	pages Extents // as a child has them that was forked before
+	when  period
+}
+
+// An inheritance is the freeings around a child's fork, and the bounds on how many marks it has.
+type inheritance struct {
+	freed       []freeing
+	least, most int
 }
 
 // maxFreeings bounds those that are kept. A child is in doubt of any further ones.
-const maxFreeings = 64
+const maxFreeings = 1024
 
 // settle says that every change so far has been reported. It drops the extents that have really
 // been unmapped. Each has been as a whole or not at all, so survives is asked about its first page.
 // It returns ErrUnsure if it cannot tell.
 func (l *ledger) settle(survives func(page uint64, contested bool) (bool, error)) error {
 	isUnmapped := func(e Extent) bool { return e.unmapped }
+	l.forked, l.doubted, l.settledMarks, l.freed = false, nil, l.marks, nil
 	for _, area := range l.landed {
 		for _, e := range l.extents.Within(area.Start, area.End) {
 			if e.unsure = true; e.unmapped && area.unsure { // a mapping that is found there may be either
@@ -74,30 +82,32 @@ func (l *ledger) settle(survives func(page uint64, contested bool) (bool, error)
 			}
 		}
 		if l.extents = kept; err != nil {
-			l.forked, l.doubted = false, slices.DeleteFunc(slices.Clone(kept), func(e Extent) bool { return !e.unmapped })
 			return err
 		}
 	}
-	l.busy, l.forked, l.doubted, l.landed = false, false, nil, nil
-	l.settledMarks, l.freed = l.marks, nil
+	l.busy, l.landed = false, nil
 	return nil
 }
 
 func (l *ledger) doubt(start, end uint64) {
-	l.busy, l.doubted = true, l.doubted.with(l.extents.Within(start, end))
+	l.doubted = l.doubted.with(l.extents.Within(start, end))
 }
 
 // remove notes that pages read as zeros from now on.
-func (l *ledger) remove(start, end uint64) {
-	if len(l.freed) < maxFreeings && len(l.extents.Within(start, end)) > 0 {
-		l.freed = append(l.freed, freeing{start, end, l.marks + 1})
+func (l *ledger) remove(start, end uint64, when period) {
+	if pages := l.extents.Within(start, end); len(l.freed) == maxFreeings {
+		l.doubt(start, end)
+	} else if len(pages) > 0 {
+		l.freed = append(l.freed, freeing{l.forChild(pages), when})
 	}
-	l.doubt(start, end)
+	l.busy = true
 	l.forget(start, end)
 }
 
-// wantsMark reports whether something has been freed since the last mark.
-func (l *ledger) wantsMark() bool { return len(l.freed) > 0 && l.freed[len(l.freed)-1].mark > l.marks }
+// wantsMark reports whether the last freeing is dated by a mark that is yet to be made.
+func (l *ledger) wantsMark() bool {
+	return len(l.freed) > 0 && l.freed[len(l.freed)-1].when.until == l.marks+1
+}
 
 // forget drops pages that will not be asked for.
 func (l *ledger) forget(start, end uint64) {
@@ -110,7 +120,7 @@ func (l *ledger) unmap(start, end uint64) error {
 	if l.forked && len(l.contested.Within(start, end)) > 0 {
 		return ErrUnsure
 	}
-	l.doubt(start, end)
+	l.busy = true
 	if marked := l.extents.Within(start, end); len(marked) > 0 {
 		for i := range marked {
 			marked[i].unmapped = true
@@ -120,14 +130,14 @@ func (l *ledger) unmap(start, end uint64) error {
 	return nil
 }
 
-// remap notes a move of filled pages. The mapping may now be as long as grown.
+// remap notes a move of filled pages, which came before the mark until. The mapping may now be as long as grown.
 // What lay there before is gone, though that may not have been reported yet.
-func (l *ledger) remap(from, to, length, grown uint64) error {
+func (l *ledger) remap(from, to, length, grown uint64, until int) error {
 	if len(l.immovable.Within(from, from+length)) > 0 {
 		return ErrUnsure
 	}
-	l.remove(from, from+length)
-	l.remove(to, to+length)
+	l.remove(from, from+length, period{until: until})
+	l.remove(to, to+length, period{until: until})
 	l.doubt(to, to+grown)
 	return nil
 }
@@ -137,19 +147,43 @@ func (l *ledger) land(start, end, limit uint64) {
 	l.landed = Extents{{Start: start, End: max(end, limit), unsure: true}}.with(l.landed).with(Extents{{Start: start, End: end}})
 }
 
-// fork returns the extents of a child that has at least so many marks. Events that are reported later need no such
-// doubt: pages are removed only once that has been reported, and where they were
-// unmapped the child has no mapping.
-func (l *ledger) fork(marks int) Extents {
+// forChild returns extents as a child has them. Where they were unmapped before its fork it has no mapping
+// that faults, unless another may have moved or grown there.
+func (l *ledger) forChild(extents Extents) Extents {
+	extents = slices.Clone(extents)
+	for i, e := range extents {
+		overlaid := len(l.contested.Within(e.Start, e.End)) > 0 || len(l.landed.Within(e.Start, e.End)) > 0
+		extents[i].unsure, extents[i].unmapped = e.unsure || overlaid, false
+	}
+	return extents
+}
+
+// fork returns a child's ledger, which is unsure of all that has been freed until inherit is called. Events that are reported
+// later need no such doubt: pages are removed only once that has been reported, and where they were unmapped the child has no mapping.
+func (l *ledger) fork() ledger {
 	l.busy, l.forked = true, true
-	doubted := slices.Clone(l.doubted)
+	unmapped := slices.DeleteFunc(slices.Clone(l.extents), func(e Extent) bool { return !e.unmapped })
+	extents := l.extents.with(l.forChild(unmapped)).with(l.doubted.asUnsure(true))
 	for _, f := range l.freed {
-		if f.mark <= marks {
-			doubted = doubted.Without(f.start, f.end)
+		extents = extents.with(f.pages.asUnsure(true))
+	}
+	inherited := inheritance{slices.Clone(l.freed), l.settledMarks, l.marks}
+	if l.inherited != nil {
+		inherited.least, inherited.most = l.inherited.least, l.inherited.most
+	}
+	return ledger{extents: extents, busy: true, inherited: &inherited}
+}
+
+// inherit takes the bounds on the marks that a child was forked with.
+func (l *ledger) inherit(lowest, highest int) {
+	for _, f := range l.inherited.freed {
+		for _, e := range f.pages {
+			if lowest >= f.when.until {
+				l.forget(e.Start, e.End)
+			} else if highest < f.when.from {
+				l.extents = l.extents.with(l.extents.Within(e.Start, e.End).asUnsure(e.unsure))
+			}
 		}
 	}
-	for i := range doubted {
-		doubted[i].unsure, doubted[i].unmapped = true, false
-	}
-	return l.extents.with(doubted)
+	l.marks, l.inherited = lowest, nil
 }

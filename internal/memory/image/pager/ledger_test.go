@@ -24,11 +24,11 @@ func TestLedgerIsTheSameInEveryOrderOfEvents(t *testing.T) {
 			for _, e := range events {
 				switch start, end := pages(e.From, e.From+e.Count); e.Kind {
 				case 0:
-					l.remove(start, end)
+					l.remove(start, end, undated)
 				case 1:
 					l.unmap(start, end)
 				default:
-					l.remap(start, e.To*pageSize, end-start, 2*(end-start))
+					l.remap(start, e.To*pageSize, end-start, 2*(end-start), 0)
 				}
 			}
 			return l.extents
@@ -39,50 +39,71 @@ func TestLedgerIsTheSameInEveryOrderOfEvents(t *testing.T) {
 	})
 }
 
-func TestChildIsUnsureOnlyOfWhatWasFreedAroundItsFork(t *testing.T) {
-	l := newLedger()
-	l.remove(pages(10, 20))
-	l.settle(nil)
-	l.remove(pages(30, 40))
-	child := l.fork(0)
-	l.remove(pages(50, 60))
-	for page, want := range map[uint64]string{5: "snapshot", 15: "zeros", 35: "unsure", 55: "snapshot"} {
-		if got := holds(child, page); got != want {
-			t.Errorf("page %d is %s, want %s", page, got, want)
+func (l *ledger) free(start, end uint64, when period) { l.remove(start*pageSize, end*pageSize, when) }
+
+func expectChild(t *testing.T, child ledger, lowest, highest int, want map[uint64]string) {
+	t.Helper()
+	child.inherit(lowest, highest)
+	for page, want := range want {
+		if got := holds(child.extents, page); got != want {
+			t.Errorf("with %d to %d marks page %d is %s, want %s", lowest, highest, page, got, want)
 		}
 	}
 }
 
-func TestChildIsSureOfWhatWasFreedBeforeItsLastMark(t *testing.T) {
+func TestChildIsUnsureOnlyOfWhatWasFreedAroundItsFork(t *testing.T) {
 	l := newLedger()
-	for _, start := range []uint64{10, 30, 50} {
-		l.remove(pages(start, start+10))
-		if !l.wantsMark() {
-			t.Fatal("a removal gets no mark")
-		}
-		l.marks++
-	}
-	l.remove(pages(10, 20))
+	l.free(10, 20, undated)
+	l.settle(nil)
+	l.free(30, 40, undated)
+	child := l.fork()
+	l.free(50, 60, undated)
+	expectChild(t, child, 0, 0, map[uint64]string{5: "snapshot", 15: "zeros", 35: "unsure", 55: "snapshot"})
+}
+
+func TestChildsMarksSayWhatWasFreedBeforeItsFork(t *testing.T) {
+	l := newLedger()
+	l.marks = 2
+	l.free(10, 20, period{1, 1})
+	l.free(30, 40, period{2, 2})
+	l.free(10, 20, period{2, 3})
 	if l.wantsMark() {
 		t.Error("a removal of nothing gets a mark")
 	}
-	child := l.fork(2)
-	for page, want := range map[uint64]string{5: "snapshot", 15: "zeros", 35: "zeros", 55: "unsure"} {
-		if got := holds(child, page); got != want {
-			t.Errorf("page %d is %s, want %s", page, got, want)
-		}
+	l.free(50, 60, period{2, 3})
+	if !l.wantsMark() {
+		t.Error("the second removal of a batch gets no mark")
 	}
+	expectChild(t, l.fork(), 1, 1, map[uint64]string{5: "snapshot", 15: "zeros", 35: "snapshot", 55: "snapshot"})
+	expectChild(t, l.fork(), 2, 2, map[uint64]string{5: "snapshot", 15: "zeros", 35: "zeros", 55: "unsure"})
+	expectChild(t, l.fork(), 3, 3, map[uint64]string{5: "snapshot", 15: "zeros", 35: "zeros", 55: "zeros"})
+	expectChild(t, l.fork(), 1, 3, map[uint64]string{5: "snapshot", 15: "zeros", 35: "unsure", 55: "unsure"})
 }
 
-func TestMarksAreNeverReadAsMoreThanTheyAre(t *testing.T) {
-	for settled := range 2 * markCodes {
-		for marks := settled; marks < settled+2*markCodes; marks++ {
-			if got := marksFrom(codeOf(marks), settled); got != settled+(marks-settled)%markCodes {
-				t.Fatalf("%d marks, %d of them settled, are read as %d", marks, settled, got)
-			}
-			if changed := bits.OnesCount(codeOf(marks) ^ codeOf(marks+1)); changed != 1 {
-				t.Fatalf("mark %d changes %d pages, which a fork could come between", marks+1, changed)
-			}
+func TestChildDoubtsAnUnmapOnlyWhereAnotherMappingMayLie(t *testing.T) {
+	l := newLedger()
+	l.contested = l.extents.Within(pages(30, 40))
+	for _, start := range []uint64{10, 30, 50} {
+		l.unmap(pages(start, start+10))
+	}
+	l.land(50*pageSize, 60*pageSize, 60*pageSize)
+	expectChild(t, l.fork(), 0, 0, map[uint64]string{15: "snapshot", 35: "unsure", 55: "unsure"})
+}
+
+func TestMarksLieBetweenTheCountsThatAreRead(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		step := rapid.IntRange(0, 2*markCodes)
+		least := step.Draw(t, "settled")
+		marks := least + step.Draw(t, "before the fork")
+		most := marks + step.Draw(t, "after it")
+		lowest, highest := countsWith(codeOf(marks), least, most)
+		if lowest != least+(marks-least)%markCodes || highest != most-(most-marks)%markCodes {
+			t.Fatalf("%d marks, of %d to %d, are read as %d to %d", marks, least, most, lowest, highest)
+		}
+	})
+	for marks := range 2 * markCodes {
+		if changed := bits.OnesCount(codeOf(marks) ^ codeOf(marks+1)); changed != 1 {
+			t.Fatalf("mark %d changes %d pages, which a fork could come between", marks+1, changed)
 		}
 	}
 }
@@ -123,6 +144,6 @@ func TestPageInTheWayOfASharedMappingIsJudgedByItsWitness(t *testing.T) {
 	check("while it stands", map[uint64]proof{10: byPresence, 20: byKind, 30: byKind})
 	l.unmap(pages(10, 15))
 	check("once it may have gone", map[uint64]proof{10: byPresence, 20: noProof, 30: byKind})
-	l.remove(pages(10, 15))
+	l.free(10, 15, undated)
 	check("once it has gone", map[uint64]proof{5: byKind, 20: noProof, 30: byKind})
 }

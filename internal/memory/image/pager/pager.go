@@ -37,6 +37,9 @@ const (
 	maxSpaces = 200
 	// changePause is the wait for a process to finish changing its memory map.
 	changePause = 20 * time.Microsecond
+	// After so many events in a row have kept a page from being filled, they are read in batches. That leaves
+	// moments at which none is on its way, but dates them less exactly.
+	patience = 1000
 	// probePage is any valid address.
 	probePage = 1 << 20
 )
@@ -119,14 +122,16 @@ func (p *Pager) Anchor() *os.File { return p.anchor }
 // Serve takes over a process's userfaultfd, which must report forks, remaps,
 // removals and unmaps. Registered pages outside the extents are zeros by right.
 // Even after an error the descriptor stays open until Close.
-func (p *Pager) Serve(fd int, layout Layout) error { return p.serve(fd, layout, true, 0) }
+func (p *Pager) Serve(fd int, layout Layout) error {
+	return p.serve(fd, layout, ledger{extents: layout.Extents})
+}
 
-func (p *Pager) serve(fd int, layout Layout, pruned bool, marks int) error {
+func (p *Pager) serve(fd int, layout Layout, l ledger) error {
 	unix.CloseOnExec(fd)
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor, as the anchoring then does
 	s := &space{
-		pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, pruned: pruned, marksAt: layout.Marks,
-		ledger: ledger{extents: layout.Extents, marks: marks, settledMarks: marks}, attempts: map[uint32]attempt{},
+		pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, marksAt: layout.Marks,
+		ledger: l, pruned: l.inherited == nil, attempts: map[uint32]attempt{},
 	}
 	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
 	p.mu.Lock()

@@ -39,6 +39,7 @@ type space struct {
 	err      error              // why an event could not be noted, after which nothing is filled
 	pruned   bool               // the ledger has nothing where the process has no mapping
 	faults   []uint64           // pages that threads wait for; at most one a thread
+	delays   int                // tries in a row that found the memory map changing
 	messages [32 * uffd.MessageBytes]byte
 
 	lastChunk, streak int // faults in a row in one chunk
@@ -50,14 +51,14 @@ var errChanging = errors.New("the memory map is changing")
 // serve returns when the file is closed or past its deadline, or with what stopped it.
 func (s *space) serve() (err error) {
 	waitErr := s.raw.Read(func(fd uintptr) bool {
-		err = s.do(uffd.FD(fd), func() error { return nil })
+		err = s.do(uffd.FD(fd), nil)
 		return err != nil
 	})
 	return cmp.Or(waitErr, err)
 }
 
 // do takes in what the kernel has to say, and runs step with the lock held, again
-// if the memory map was changing. It leaves no fault waiting.
+// if the memory map was changing. It leaves no fault waiting. step may be nil.
 func (s *space) do(fd uffd.FD, step func() error) error {
 	for s.pager.ctx.Err() == nil {
 		if err := s.try(fd, step); err != errChanging {
@@ -89,8 +90,13 @@ func (s *space) try(fd uffd.FD, step func() error) error {
 			s.faults = slices.Delete(s.faults, 0, 1)
 		}
 	}
-	if err == nil {
+	if err == nil && step != nil {
 		err = step()
+	}
+	if err != errChanging {
+		s.delays = 0
+	} else if step != nil || len(s.faults) > 0 {
+		s.delays++
 	}
 	if err == errChanging && !heard {
 		pause := unix.NsecToTimespec(changePause.Nanoseconds())
@@ -103,6 +109,11 @@ func (s *space) try(fd uffd.FD, step func() error) error {
 func (s *space) settle(fd uffd.FD) error {
 	if _, err := s.registered(fd, probePage, pageSize); err != nil {
 		return err
+	}
+	if s.ledger.inherited != nil {
+		if err := s.readMarks(fd); err != nil {
+			return err
+		}
 	}
 	return s.ledger.settle(func(page uint64, contested bool) (bool, error) {
 		mapped, err := s.registered(fd, page, pageSize)
@@ -127,7 +138,7 @@ func (s *space) close() {
 }
 
 // receive starts no read once the pager is closing.
-func (s *space) receive(fd uffd.FD) (int, error) {
+func (s *space) receive(fd uffd.FD, room []byte) (int, error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	s.reader.Store(int64(unix.Gettid()))
@@ -135,31 +146,46 @@ func (s *space) receive(fd uffd.FD) (int, error) {
 	if err := s.pager.ctx.Err(); err != nil {
 		return 0, err
 	}
-	return unix.Read(int(fd), s.messages[:])
+	return unix.Read(int(fd), room)
 }
 
-// read notes every message that waits, and reports whether there was one.
+// read notes the faults that wait and the next event, and reports whether there was any.
 func (s *space) read(fd uffd.FD) (heard bool, err error) {
-	for n := len(s.messages); n == len(s.messages) && err == nil; heard = true {
-		if n, err = s.receive(fd); err == unix.EAGAIN {
+	for event := false; !event && err == nil && readable(int(fd)); heard = true {
+		marked := s.canMark() && eventIsNext(fd) && s.mark(fd)
+		room := s.messages[:uffd.MessageBytes]
+		if s.delays > patience {
+			room = s.messages[:]
+		}
+		var n int
+		if n, err = s.receive(fd, room); err == unix.EAGAIN {
 			return heard, nil
 		}
-		for m := range slices.Chunk(s.messages[:max(n, 0)], uffd.MessageBytes) {
-			err = errors.Join(err, s.note(m))
+		for m := range slices.Chunk(uffd.Message(room[:max(n, 0)]), uffd.MessageBytes) {
+			when := undated
+			if marks := s.ledger.marks; marked {
+				when, marked = period{marks, marks}, false
+			} else if s.canMark() {
+				when = period{marks, marks + 1}
+			}
+			event, err = event || m.Event() != uffd.Fault, errors.Join(err, s.note(m, when))
 		}
-		s.mark(fd)
+		if s.canMark() && s.ledger.wantsMark() {
+			s.mark(fd)
+		}
 	}
 	return heard, err
 }
 
-func (s *space) note(m uffd.Message) error {
+func (s *space) note(m uffd.Message, when period) error {
 	switch m.Event() {
 	case uffd.Fault:
 		if page := m.Address() &^ (pageSize - 1); !slices.Contains(s.faults, page) {
 			s.faults = append(s.faults, page)
 		}
 	case uffd.Remove:
-		s.ledger.remove(m.Gone())
+		start, end := m.Gone()
+		s.ledger.remove(start, end, when)
 	case uffd.Unmap:
 		return s.ledger.unmap(m.Gone())
 	case uffd.Remap:
@@ -167,10 +193,10 @@ func (s *space) note(m uffd.Message) error {
 		maps.DeleteFunc(s.attempts, func(_ uint32, a attempt) bool { return a.from == from })
 		grown := s.pager.growthAt(from)
 		s.ledger.land(to, to+max(length, grown.latest), to+grown.most)
-		return s.ledger.remap(from, to, length, grown.most)
+		return s.ledger.remap(from, to, length, grown.most, when.until)
 	case uffd.Fork:
-		marks, at := s.marksOfChild(uffd.FD(m.Child()))
-		return s.pager.serve(m.Child(), Layout{Extents: s.ledger.fork(marks), Anonymous: s.layout.Anonymous, Marks: at}, false, marks)
+		child := s.ledger.fork()
+		return s.pager.serve(m.Child(), Layout{Extents: child.extents, Anonymous: s.layout.Anonymous, Marks: s.marksAt}, child)
 	}
 	return nil
 }

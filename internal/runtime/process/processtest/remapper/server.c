@@ -5,6 +5,7 @@
 //	GET /realloc/SEED  grows tables with realloc, as an ordinary program does
 //	GET /trade/SEED    grows some tables while other threads free their neighbours
 //	GET /forks/SEED    frees a page and forks, while other threads free memory without pause
+//	GET /prune/SEED    forks again and again, each time just as all threads free or unmap pages
 //
 // Each is for one use in a new clone, whose pages are still with the pager. As a clone is
 // restored, signals come from an idle child and from a timer.
@@ -288,6 +289,31 @@ static void *free_and_fork(void *thread)
 	return NULL;
 }
 
+// Each thread frees its regions one by one. The first also forks after each, and its children read all that is not in use.
+static void *prune_and_fork(void *thread)
+{
+	state = seed * THREADS + (uintptr_t)thread;
+	for (struct region *r = &regions[(uintptr_t)thread]; r < regions + REGIONS; r += THREADS) {
+		pthread_barrier_wait(&together);
+		for (size_t n = 0; n < r->pages && n < 4; n++) {
+			atomic_flag_test_and_set(&r->held);
+			madvise(first_word(r, n), page, MADV_DONTNEED);
+			expect_zeros(r, n, n + 1);
+			if (draw(8) == 0)
+				munmap(r->at, r->pages * page), renew(r);
+			atomic_flag_clear(&r->held);
+			if (draw(4) == 0)
+				break;
+		}
+		int child = thread ? -1 : fork();
+		if (child == 0)
+			check_all(), _exit(0);
+		if (child > 0)
+			waitpid(child, NULL, 0);
+	}
+	return NULL;
+}
+
 static void on_threads(void *(*work)(void *))
 {
 	pthread_t threads[THREADS];
@@ -362,6 +388,8 @@ int main(void)
 				on_threads(trade_tables);
 			if (sscanf(request, "GET /forks/%lu", &seed) == 1)
 				on_threads(free_and_fork);
+			if (sscanf(request, "GET /prune/%lu", &seed) == 1)
+				on_threads(prune_and_fork);
 			if (seed)
 				check_block();
 			const char *body = *verdict ? verdict : "ok";
