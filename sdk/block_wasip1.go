@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/forktree/forktree/sdk/internal/goruntime"
+	"github.com/forktree/forktree/sdk/internal/host"
 )
 
 // clockSubscription is WASI's subscription, as laid out for a relative timeout.
@@ -29,6 +30,10 @@ var wait struct {
 }
 
 func block(d time.Duration) {
+	if host.Lanes() > 1 {
+		time.Sleep(d)
+		return
+	}
 	const monotonic = 1
 	wait.subscription = clockSubscription{clock: monotonic, timeout: uint64(max(d, 0))}
 	poll(unsafe.Pointer(&wait.subscription), unsafe.Pointer(&wait.event), 1, unsafe.Pointer(&wait.happened))

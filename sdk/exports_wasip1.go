@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"cmp"
-	"context"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -61,7 +60,6 @@ func start(restMillis uint32) {
 	}
 	restLimit = fromMillis(restMillis)
 	host.AllowPreemption(true)
-	go requests.serve()
 }
 
 //go:wasmexport forktree_rest
@@ -79,9 +77,10 @@ func serve() { host.Serve(&requests) }
 
 //go:wasmexport forktree_finish
 func finish(graceMillis, isLast uint32) {
-	if requests.cancel != nil { // it has run past its timeout
-		requests.abandoned = true
-		requests.HangUp()
+	if requests.open > 0 { // they have run past their timeout
+		for lane := range requests.lanes {
+			requests.HangUp(lane)
+		}
 		if requests.beganAlone {
 			return
 		}
@@ -180,51 +179,4 @@ func afterClone(size uint32) {
 	}
 	makeOverdueTimersDueNow()
 	goruntime.Unpin()
-}
-
-// A server runs the handler for one request after another, in one goroutine,
-// which so keeps the stack that it has grown.
-type server struct {
-	next       chan []byte
-	buffer     []byte             // of the last response
-	ctx        context.Context    // of the open request
-	cancel     context.CancelFunc // nil if there is none
-	beganAlone bool               // there was no other work when the open request began
-	abandoned  bool               // the host no longer waits for its answer
-	begun      bool               // it has had a request since the init functions, or since the AfterClone hooks
-}
-
-var requests = server{next: make(chan []byte, 1)}
-
-func (s *server) Begin(request []byte) {
-	s.beganAlone = atRest() && goruntime.NextTimer() == goruntime.Never && len(function.flush) == 0
-	s.ctx, s.cancel = context.WithCancel(baseContext)
-	s.begun = true
-	s.next <- request
-}
-
-func (s *server) HangUp() {
-	if s.cancel != nil {
-		go s.cancel() // it takes locks, which a pinned goroutine must not wait for
-	}
-}
-
-func (s *server) serve() {
-	defer func() { // the handler has called runtime.Goexit
-		s.respond(nil)
-		go s.serve()
-	}()
-	for request := range s.next {
-		s.buffer = handle(s.ctx, s.cancel, function.handler, request, s.buffer[:0])
-		s.respond(s.buffer)
-	}
-}
-
-func (s *server) respond(response []byte) {
-	cancel := s.cancel
-	s.cancel = nil
-	cancel()
-	if !s.abandoned {
-		host.Respond(response)
-	}
 }

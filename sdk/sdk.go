@@ -7,7 +7,8 @@
 //
 //	func main() {} // Go requires it, and forktree never calls it
 //
-// An instance handles one request at a time. Goroutines, timers and contexts work
+// An instance handles one request at a time, unless the manifest's concurrency allows more. Handlers
+// then run beside each other, as under net/http. Goroutines, timers and contexts work
 // as on any server, also after the answer, and the instance keeps its memory until it stops.
 // docs/go-functions.md lists all that differs from a normal server.
 //
@@ -79,7 +80,7 @@ func Identity() string {
 func IsSample(r *http.Request) bool { return r.Header.Get(abi.SampleHeader) == "1" }
 
 // Block waits with all goroutines stopped, as if it were computing. It is for
-// benchmarks, and costs less than time.Sleep.
+// benchmarks, and costs less than time.Sleep. With a concurrency above 1 it is time.Sleep.
 func Block(d time.Duration) { block(d) }
 
 // Transport sends requests through the node's connection pools, to the hosts

@@ -34,16 +34,22 @@ type SessionCall struct {
 	Data     []byte
 	// A session that is borrowed is no older, and has been idle no longer, than these. A zero asks nothing.
 	LifetimeMillis, IdleMillis uint32
+	// Borrower tells apart the requests that an instance has at once. One that holds a session may be waiting for a second.
+	Borrower uint32
 }
 
 // AppendSessionCall appends the encoded call to dst.
 func AppendSessionCall(dst []byte, c SessionCall) []byte {
 	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, uint32(c.Steps)), c.Loan)
 	dst = appendString(appendString(dst, c.Database), c.Data)
-	if c.LifetimeMillis|c.IdleMillis == 0 {
+	if c.LifetimeMillis|c.IdleMillis|c.Borrower == 0 {
 		return dst
 	}
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, c.LifetimeMillis), c.IdleMillis)
+	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, c.LifetimeMillis), c.IdleMillis)
+	if c.Borrower == 0 {
+		return dst
+	}
+	return binary.LittleEndian.AppendUint32(dst, c.Borrower)
 }
 
 // ParseSessionCall decodes a call. Its data points into b.
@@ -53,7 +59,12 @@ func ParseSessionCall(b []byte) (SessionCall, error) {
 	known := c.Steps == Greet || c.Steps == GiveBack || c.Steps&^(Borrow|Send|Receive) == 0
 	if len(d.rest) > 0 {
 		c.LifetimeMillis, c.IdleMillis = d.uint32(), d.uint32()
-		known = known && c.LifetimeMillis|c.IdleMillis != 0
+		last := c.LifetimeMillis | c.IdleMillis
+		if len(d.rest) > 0 {
+			c.Borrower = d.uint32()
+			last = c.Borrower
+		}
+		known = known && last != 0
 	}
 	if d.failed || len(d.rest) != 0 || !known {
 		return SessionCall{}, ErrMalformed

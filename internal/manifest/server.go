@@ -15,7 +15,7 @@ const RuntimeProcess = "process"
 // maxConnectionLimit bounds what etcd holds for one host.
 const maxConnectionLimit = 10000
 
-// A Server holds the settings that only RuntimeProcess has.
+// A Server holds the settings that only RuntimeProcess has, and Concurrency.
 type Server struct {
 	// Image is a container image: a registry's, or the path of an OCI layout or an archive.
 	// In a published revision it ends in its digest.
@@ -114,7 +114,6 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		}
 		require(len(f.CheckedConnections) == 0, "checked_connections", advice)
 		require(!f.CopyMemory, "share_memory", advice)
-		require(f.Concurrency == 0, "concurrency", advice)
 		require(f.WarmupRequests == 0, "warmup_requests", advice)
 		require(len(f.Samples) == 0, "samples", advice)
 		return
@@ -132,7 +131,6 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	require(isPath(f.Ready) || hasImage && f.Ready == "", "ready", "must be a path such as /healthz, which answers 200 once the server is warm")
 	require(f.AfterClone == "" || isPath(f.AfterClone), "after_clone", "%q is not a path that starts with /", f.AfterClone)
 	require(f.BeforeCheckpoint == "" || isPath(f.BeforeCheckpoint), "before_checkpoint", "%q is not a path that starts with /", f.BeforeCheckpoint)
-	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
 	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
 	for _, name := range f.ScratchVolumes {
 		require(strings.HasPrefix(name, "/"), "scratch_volumes", "%q is not a path that starts with /", name)

@@ -5,7 +5,6 @@ package runtime
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -60,7 +59,7 @@ type Instance interface {
 	// Invoke runs a request in package abi's format and appends the response
 	// to dst. ctx ends when the client hangs up: the function is told, and Invoke
 	// still waits until the instance is free for another request. It gives up
-	// after the function's timeout. After any error but ErrBadResponse or ErrOverdue the
+	// after the function's timeout. After any error but ErrBadResponse or an Overdue the
 	// instance must not be given another request, and is to be stopped.
 	Invoke(ctx context.Context, dst, request []byte) ([]byte, error)
 
@@ -68,7 +67,7 @@ type Instance interface {
 	// stopped and replaced. It may be nil.
 	Retiring() <-chan struct{}
 
-	// Stop is for an instance that has no request. It returns at once, and the
+	// Stop is for an instance that has no request, unless one is Overdue. It returns at once, and the
 	// process ends when its work is done, or at the latest after the function's
 	// grace. It may be called more than once.
 	Stop()
@@ -97,13 +96,14 @@ type Grower interface {
 	Grown() float64
 }
 
-// A Recoverer is an Instance that waits for a handler which has run past its timeout. Invoke
-// is allowed meanwhile, but waits too.
-type Recoverer interface {
-	// Recovering returns nil, or a channel that is closed when that wait is over.
-	// It is for the goroutine whose Invoke has just returned.
-	Recovering() <-chan struct{}
+// An Overdue is an ErrTimeout from an instance that still waits for the handler. Its lane stays taken meanwhile.
+type Overdue struct {
+	// Over is closed when that wait is. If the handler has not returned, the instance is Retiring by then.
+	Over <-chan struct{}
 }
+
+func (*Overdue) Error() string { return ErrTimeout.Error() }
+func (*Overdue) Unwrap() error { return ErrTimeout }
 
 // A Settler is an Instance whose sample may leave work behind that requests rely on,
 // such as the refresh of a cache.
@@ -113,11 +113,11 @@ type Settler interface {
 	Settle(ctx context.Context) error
 }
 
-// A Pipeliner is an Instance of one lane that can be given its next request while it
-// runs one. It then goes on without waiting for the node, whose threads may be
+// A Pipeliner is an Instance that can be given its next request while all its lanes
+// are taken. It then goes on without waiting for the node, whose threads may be
 // kept from a core for longer than a request takes.
 type Pipeliner interface {
-	// InvokePipelined is Invoke for two callers at a time, and also says how long the
+	// InvokePipelined is Invoke for one more caller than lanes, and also says how long the
 	// request had the instance. If it has not begun within patience, it returns
 	// ErrOccupied.
 	InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
@@ -133,8 +133,6 @@ var (
 	ErrNotStarted = errors.New("the instance was gone before it got the request")
 	ErrTimeout    = errors.New("the function ran past its timeout")
 	ErrCrashed    = errors.New("the instance died while it had the request")
-	// ErrOverdue is an ErrTimeout from a Recoverer, which may yet recover. If it does not, it is Retiring before that wait is over.
-	ErrOverdue = fmt.Errorf("%w", ErrTimeout)
 	// ErrBadResponse costs one request: the instance has shown that it still serves.
 	ErrBadResponse = errors.New("the function gave no response that can be passed on")
 )

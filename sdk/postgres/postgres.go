@@ -39,10 +39,14 @@ func init() { sql.Register(DriverName, nodeDriver{}) }
 // statement may have run.
 type Error = pgconn.PgError
 
+// mostIdle is far above package sql's own 2. An idle connection holds no session, and a new one must describe its statements again.
+const mostIdle = 256
+
 // Open returns the database that the manifest lists under that name.
 func Open(database string) *sql.DB {
 	c := &connector{database: database}
 	c.db = sql.OpenDB(c)
+	c.db.SetMaxIdleConns(mostIdle)
 	return c.db
 }
 

@@ -146,6 +146,7 @@ func (s *socket) start(steps abi.Step, data []byte) {
 	call := abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data}
 	if steps&abi.Borrow != 0 {
 		call.LifetimeMillis, call.IdleMillis = s.lifespan.millis()
+		call.Borrower = host.Borrower()
 	}
 	payload := abi.AppendSessionCall(nil, call)
 	s.open |= steps

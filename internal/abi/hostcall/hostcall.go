@@ -15,7 +15,7 @@ const (
 )
 
 // MaxOpenCalls bounds the calls of one guest that have not had their reply.
-const MaxOpenCalls = 128
+func MaxOpenCalls(lanes int) int { return max(128, 8*lanes) }
 
 // An EventKind says why the import "wait" returned.
 type EventKind uint32
@@ -23,8 +23,8 @@ type EventKind uint32
 // The events. Those with a size come with that many bytes for the import "take".
 const (
 	EventNone    EventKind = iota // the time is up
-	EventRequest                  // size
-	EventHangUp                   // the client of the open request has gone
+	EventRequest                  // lane, size
+	EventHangUp                   // lane: the client of its request has gone
 	EventAnswer                   // call, size
 	EventFailure                  // call, size: why the call has no answer, as text
 	EventReturn                   // forktree_serve is to return

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -179,6 +181,25 @@ func TestCallsToHostsAndDatabases(t *testing.T) {
 				}
 			}
 		}
+	})
+
+	t.Run("requests of one instance share no session, and do not deadlock", func(t *testing.T) {
+		fn := r.function("TENANTS", "1")
+		fn.Concurrency = 16
+		instance := startOn(t, r.runtime, deployedOn(t, r.runtime, fn, r.module, 0).spec())
+		var buyers sync.WaitGroup
+		for lane := range fn.Concurrency {
+			buyers.Go(func() {
+				for round := range 5 {
+					buyer := fmt.Sprint(lane, "-", round)
+					if got, err := wasmtest.Get(instance, "/?buyer="+buyer); string(got.Body) != fmt.Sprintf(`%q "" <nil>`, buyer) {
+						t.Errorf("%s got %s and %v", buyer, got.Body, err)
+						return
+					}
+				}
+			})
+		}
+		buyers.Wait()
 	})
 
 	t.Run("calls that wait hold up only their like", func(t *testing.T) {

@@ -131,7 +131,7 @@ func (in *instance) start(code *os.File, module []byte, state wire.State, gaveUp
 
 // runHooks comes after a sample, since hooks may rely on what that sets up. Only the answers after the hooks are judged.
 func (in *instance) runHooks(deadline time.Time) error {
-	_, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.Invoke, in.fn.SampleRequest())
+	_, err := in.runSample(deadline)
 	if err == nil {
 		_, err = in.order(deadline, in.fn.MaxMessageBytes(), wire.RunHooks, nil)
 	}

@@ -5,8 +5,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
@@ -36,20 +34,28 @@ func WarmAndVisit(r runtime.Runtime, fn manifest.Function, module []byte, visit 
 	return contents, w, err
 }
 
-// SlipIntoMailbox gives the worker a request that the node does not know of, as a
-// fault of order would. taken reports when the worker has it.
-func SlipIntoMailbox(in runtime.Instance, request []byte) (taken func() bool) {
-	mailbox := in.(*instance).line.mailbox
-	mailbox.put(wire.Ticket{1}, request)
-	return func() bool { return mailbox.read(unix.MSG_PEEK) == unix.EAGAIN }
+// SendStray gives the worker a request that the node does not know of, with the place that the next will have.
+func SendStray(clone runtime.Instance, request []byte) {
+	in, ticket := clone.(*instance), wire.NewTicket(1<<40, 0)
+	in.line.claims.Offer(ticket)
+	in.traffic.sending <- struct{}{}
+	in.traffic.sendInTurn(wire.Request, uint64(ticket), request)
 }
 
-// HoldTurn stands for a request that the worker has been sent. followed reports when
-// the next one is in the mailbox, and answer passes the turn on to that.
-func HoldTurn(clone runtime.Instance) (followed func() bool, answer func()) {
-	in := clone.(*instance)
-	in.line.join(nil)
-	in.turn.Lock()
-	in.line.noteSent()
-	return func() bool { return in.line.mailbox.read(unix.MSG_PEEK) == nil }, in.passTurn
+// HoldLane stands for a request that the worker has been sent. followed reports when
+// the next one is in line, and answer passes the lane on to that.
+func HoldLane(clone runtime.Instance) (followed func() bool, answer func()) {
+	l := &clone.(*instance).line
+	r, _ := l.join(nil)
+	followed = func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.follower != nil
+	}
+	return followed, func() { _ = l.answer(r.ticket, nil) }
+}
+
+// SetTimeout changes that of later requests.
+func SetTimeout(clone runtime.Instance, timeout time.Duration) {
+	clone.(*instance).fn.Timeout = timeout
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -17,30 +16,31 @@ const reportTime = 500 * time.Millisecond
 
 var errStopped = errors.New("it was stopped")
 
-func (in *instance) Stop() {
-	if !in.state.Schedules {
-		in.kill(errStopped)
-		return
-	}
-	in.stopping.Store(true)
-	go func() {
-		in.turn.Lock()
-		defer in.turn.Unlock()
-		in.finish(in.fn.Grace, errStopped)
-	}()
+func (in *instance) Stop() { in.stop(errStopped) }
+
+// stop first lets the requests end for which somebody still waits.
+func (in *instance) stop(cause error) {
+	in.stopOnce.Do(func() {
+		in.line.refuse()
+		close(in.stopping)
+		go func() {
+			<-in.line.drained
+			if !in.state.Schedules {
+				in.kill(cause)
+				return
+			}
+			patience := in.fn.Grace
+			if in.line.isStuck() {
+				patience = 0
+			}
+			in.turn.Lock()
+			defer in.turn.Unlock()
+			in.finish(patience, cause)
+		}()
+	})
 }
 
 func (in *instance) CutOff() string { return *cmp.Or(in.cutOff.Load(), new("")) }
-
-// abandon follows a request that ran past its timeout, which must not cost other
-// requests the work that they left. The caller holds the turn.
-func (in *instance) abandon(followerStarted bool) {
-	if !in.state.Schedules || followerStarted {
-		in.kill(runtime.ErrTimeout)
-		return
-	}
-	in.finish(0, runtime.ErrTimeout)
-}
 
 // finish has the instance end by itself. A guest that computes gets patience to take the order. The caller holds the turn.
 func (in *instance) finish(patience time.Duration, cause error) {
@@ -64,23 +64,19 @@ func (in *instance) awaitFinish(patience time.Duration, cause error) {
 // of unfinished work.
 func (in *instance) nextReport(patience time.Duration) (finished bool, err error) {
 	_ = in.socket.SetDeadline(time.Now().Add(patience + reportTime)) // fails only when closed, and then so does Receive
-	for {
-		kind, report, err := in.conn.Receive(in.fn.MaxMessageBytes() + len(wire.Ticket{}))
-		switch {
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			in.cutOff.Store(new("whatever it had, since it did not answer when asked to finish"))
-			return false, err
-		case err != nil:
-			return false, err
-		case kind == wire.Failed:
-			return false, in.failure(report)
-		case kind == wire.Finishing:
-			in.cutOff.Store(new("work that it was still finishing"))
-			return false, nil
-		case kind == wire.Finished:
-			in.cutOff.Store(new(in.quote(report)))
-			return true, nil
-		}
-		// Anything else is late, and about a request that was abandoned.
+	kind, report, err := in.conn.Receive(in.fn.MaxMessageBytes())
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		in.cutOff.Store(new("whatever it had, since it did not answer when asked to finish"))
+		return false, err
+	case err != nil:
+		return false, err
+	case kind == wire.Finishing:
+		in.cutOff.Store(new("work that it was still finishing"))
+		return false, nil
+	case kind == wire.Finished:
+		in.cutOff.Store(new(in.quote(report)))
+		return true, nil
 	}
+	return false, in.failure(report)
 }

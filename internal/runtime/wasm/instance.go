@@ -1,7 +1,6 @@
 package wasm
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -48,23 +47,23 @@ type instance struct {
 
 	state wire.State // of its snapshot; set before its first order
 
-	// Once the instance is loaded, only the goroutine that serves its calls uses these.
+	// Once the instance is loaded, only the goroutine that serves its traffic uses these.
 	reserved int64 // bytes that the node has set aside for it; 0 during a deploy
 	grow     func(bytes int64) bool
 
 	access     atomic.Pointer[access]
-	recovering atomic.Pointer[chan struct{}] // if the last request ran too long
-	stopping   atomic.Bool
+	calls      openCalls
+	stopping   chan struct{}
+	stopOnce   sync.Once
 	retiring   chan struct{}
 	retireOnce sync.Once
 	base       atomic.Uintptr // where a clone's linear memory is mapped
 	cutOff     atomic.Pointer[string]
 
-	// turn is held for a whole exchange with the process. It guards the
+	// turn is held while the process carries out an order. It guards the
 	// connection and the fields below.
 	turn         sync.Mutex
 	ending       bool   // it takes no further order, and the connection is awaitFinish's
-	answered     uint64 // requests
 	stopWatching func() // for its faults, if it has any
 }
 
@@ -76,7 +75,9 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	p.output.Label(fn.Name, id, r.services.Output)
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
 	in.services, in.retiring = &r.services, make(chan struct{})
-	go in.serveCalls()
+	in.stopping, in.line.places = make(chan struct{}), make([]*request, fn.Lanes()+1)
+	in.calls.open = map[wire.CallID]context.CancelFunc{}
+	go in.serveTraffic()
 	go in.supervise()
 	return in, nil
 }
@@ -122,7 +123,7 @@ func (in *instance) supervise() {
 	}
 	in.access.Load().end()
 	in.stopWatching()
-	in.closeSockets()
+	in.socket.Close()
 }
 
 func (in *instance) Retiring() <-chan struct{} { return in.retiring }
@@ -140,23 +141,30 @@ func (in *instance) imageLost() bool { return in.image != nil && poll.Closed(in.
 
 // exchange gives one order, and serves the worker until it is carried out. The
 // result is valid for as long as the caller holds the turn. An error wraps one of
-// package runtime's, and kills the process unless it is a request's timeout.
+// package runtime's, and kills the process.
 func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, payload []byte, files ...*os.File) ([]byte, error) {
 	if err := in.send(deadline, order, payload, files...); err != nil {
 		return nil, err
 	}
-	return in.listen(deadline, limit, order, wire.Ticket{})
+	return in.listen(limit, order)
 }
 
-func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, files ...*os.File) error {
+func (in *instance) checkAlive() error {
 	if in.imageLost() {
 		in.kill(errImageLost)
 	}
 	if in.ctx.Err() != nil {
 		return fmt.Errorf("%w: %v", runtime.ErrNotStarted, in.causeOfDeath())
 	}
+	return nil
+}
+
+func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, files ...*os.File) error {
+	if err := in.checkAlive(); err != nil {
+		return err
+	}
 	if in.ending {
-		return fmt.Errorf("%w: it is ending", runtime.ErrNotStarted)
+		return errEnding
 	}
 	if order == wire.Capture && in.serves {
 		return in.fail(runtime.ErrNotStarted, errors.New("it may know secrets, so it cannot become a snapshot"))
@@ -168,29 +176,17 @@ func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, fi
 	return nil
 }
 
-// listen serves the worker until it has carried out an order, or the request in
-// the mailbox that has this ticket.
-func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticket wire.Ticket) ([]byte, error) {
-	if order == wire.Invoke {
-		limit += len(ticket)
-	}
+// listen serves the worker until it has carried out an order.
+func (in *instance) listen(limit int, order wire.Kind) ([]byte, error) {
 	for heard := false; ; heard = true {
 		kind, report, err := in.conn.Receive(limit)
 		switch {
-		case errors.Is(err, syscall.ECONNRESET) && ticket == wire.Ticket{} && !heard:
+		case errors.Is(err, syscall.ECONNRESET) && !heard:
 			// The kernel says this only of a peer that left our bytes unread.
 			return nil, in.fail(runtime.ErrNotStarted, err)
 		case err != nil:
 		case kind == wire.Done:
-			mine := true
-			if order == wire.Invoke {
-				report, mine = bytes.CutSuffix(report, ticket[:])
-				in.answered++
-			}
-			if mine {
-				return report, nil
-			}
-			err = errors.New("it answered out of turn")
+			return report, nil
 		case kind == wire.Failed:
 			err = in.failure(report)
 		case kind == wire.Faults && order == wire.Restore && len(report) == 8 && in.image != nil:
@@ -199,9 +195,7 @@ func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticke
 			err = fmt.Errorf("unexpected message %d", kind)
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			if order != wire.Invoke { // a request's caller first sees to the guest's other work
-				in.kill(runtime.ErrTimeout)
-			}
+			in.kill(runtime.ErrTimeout)
 			return nil, runtime.ErrTimeout
 		}
 		if err != nil {
@@ -223,8 +217,10 @@ func (in *instance) quote(words []byte) string {
 	return text[:min(len(text), output.MaxLineBytes)]
 }
 
-// fail kills the process, and explains err as well as it can.
-func (in *instance) fail(outcome, err error) error {
+func (in *instance) fail(outcome, err error) error { return &death{outcome, in.killFor(err)} }
+
+// killFor kills the process, and explains err as well as it can.
+func (in *instance) killFor(err error) error {
 	if hungUp(err) {
 		// It is already dying, and its exit status says more than the socket.
 		select {
@@ -236,7 +232,7 @@ func (in *instance) fail(outcome, err error) error {
 	if _, reported := err.(failure); !reported {
 		err = in.causeOfDeath()
 	}
-	return &death{outcome, err}
+	return err
 }
 
 func (in *instance) causeOfDeath() error {
@@ -266,6 +262,7 @@ func (in *instance) load(deadline time.Time, state wire.State, files ...*os.File
 		DirtyBudgetBytes: in.fn.DirtyBudgetBytes,
 		ReservedBytes:    in.reserved,
 		MaxMessageBytes:  in.fn.MaxMessageBytes(),
+		Lanes:            in.fn.Lanes(),
 		Grace:            in.fn.Grace,
 		RestLimit:        in.restLimit(),
 		State:            state,

@@ -1,125 +1,203 @@
 package wasm
 
 import (
-	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/memory/image/memfile"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
-// A line orders an instance's requests: one has the turn, and one more may
-// follow it. The follower is put in the mailbox once the worker is sure to get the
-// other first. Answers then come in the order in which the turn is passed on.
+var (
+	errEnding  = fmt.Errorf("%w: it is ending", runtime.ErrNotStarted)
+	errStalled = fmt.Errorf("%w: it stalled with the requests before", runtime.ErrNotStarted)
+)
+
+// A line holds an instance's open requests: one in each lane, and one more that follows, for the first lane to become free.
 type line struct {
-	mailbox mailbox
-
-	mu     sync.Mutex
-	taken  bool      // some request has the turn
-	sent   bool      // and the worker has that request, or will get it before any other
-	next   *follower // nil if nobody waits
-	joined uint64    // followers so far, which numbers their tickets
-	latest *follower // whatever is in the mailbox is this one's
-
-	// reaching means that the worker may have seen a request that was then taken
-	// back, and so may yet read the mailbox before it looks at the socket again.
-	reaching bool
+	mu       sync.Mutex
+	claims   *wire.Claims
+	places   []*request // one more than there are lanes
+	open     int
+	follower *request
+	joined   uint64        // requests so far, which numbers their tickets
+	overdue  int           // open requests for which nobody waits
+	stalled  bool          // the worker has left a request untaken for its whole timeout
+	refusal  error         // why no more may join
+	drained  chan struct{} // closed once there is a refusal, and nobody waits for a request
 }
 
-type follower struct {
-	request []byte
-	ticket  wire.Ticket
-	called  chan struct{} // closed when it has the turn
-	offered bool          // it went into the mailbox, and was not taken back
+// A request's fields are under the line's lock until done is closed.
+type request struct {
+	ticket   wire.Ticket
+	began    time.Time // when it got its lane
+	alone    bool      // no other was open as it joined
+	followed bool      // all lanes were taken then
+	overdue  bool
+
+	done     chan struct{}
+	response []byte // the caller's buffer, to which the answer is appended
+	err      error
 }
 
-// join returns neither if the line is full.
-func (l *line) join(request []byte) (f *follower, first bool) {
+// openClaims returns their file, for the worker. That cannot shrink it, which would crash the node.
+func (l *line) openClaims() (*os.File, error) {
+	file, err := memfile.New("forktree-claims", int64(wire.ClaimsBytes))
+	if err != nil {
+		return nil, err
+	}
+	if _, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW); err == nil {
+		l.claims, err = wire.MapClaims(int(file.Fd()))
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	l.drained = make(chan struct{})
+	return file, nil
+}
+
+func (l *line) lanes() int { return len(l.places) - 1 }
+
+func (l *line) hasFreeLane() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.open < l.lanes()
+}
+
+// join offers a request, which must then be sent before any that joins later.
+func (l *line) join(dst []byte) (*request, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	place := slices.Index(l.places, nil)
 	switch {
-	case !l.taken:
-		l.taken = true
-		return nil, true
-	case l.next != nil:
-		return nil, false
+	case l.refusal != nil:
+		return nil, l.refusal
+	case place < 0:
+		return nil, runtime.ErrOccupied
 	}
-	l.next = &follower{request: request, called: make(chan struct{})}
 	l.joined++
-	binary.LittleEndian.PutUint64(l.next.ticket[:], l.joined)
-	l.offerLocked()
-	return l.next, false
+	r := &request{ticket: wire.NewTicket(l.joined, place), began: time.Now(), alone: l.open == 0, done: make(chan struct{}), response: dst}
+	if l.open == l.lanes() {
+		l.follower, r.followed = r, true
+	}
+	l.places[place] = r
+	l.open++
+	l.claims.Offer(r.ticket)
+	return r, nil
 }
 
-// noteSent is for the request that has the turn. A worker that is reaching would
-// run a follower first, so it gets none until it has answered this request.
-func (l *line) noteSent() {
+// answer ends a request with its response.
+func (l *line) answer(ticket wire.Ticket, response []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sent, l.reaching = !l.reaching, false
-	l.offerLocked()
+	place := ticket.Place()
+	if place >= len(l.places) || l.places[place] == nil || l.places[place].ticket != ticket {
+		return errors.New("it answered a request that it did not have")
+	}
+	r := l.places[place]
+	if !r.overdue {
+		r.response = append(r.response, response...)
+	}
+	l.end(r, nil)
+	return nil
 }
 
-func (l *line) offerLocked() {
-	if f := l.next; f != nil && l.sent && !f.offered && l.mailbox.put(f.ticket, f.request) {
-		f.offered, l.latest = true, f
-	}
-}
-
-// await reports false if the follower has left the line without having started.
-// A worker takes it only after sending the answer before, so if it is too late
-// to leave, the turn is about to come.
-func (l *line) await(f *follower, patience time.Duration) bool {
-	timer := time.NewTimer(patience)
-	defer timer.Stop()
-	select {
-	case <-f.called:
-		return true
-	case <-timer.C:
-	}
-	l.mu.Lock()
-	left := l.next == f && l.withdrawLocked(f)
-	if left {
-		l.next = nil
-	}
-	l.mu.Unlock()
-	if !left {
-		<-f.called
-	}
-	return !left
-}
-
-// withdraw reports whether it is now certain that the worker does not have f.
-func (l *line) withdraw(f *follower) bool {
+// review is for a request whose time may be up. It ends one that has not started, or makes one overdue that has.
+// Otherwise it says when to ask again.
+func (l *line) review(r *request, patience, timeout time.Duration) (again time.Duration, overdue bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.withdrawLocked(f)
-}
-
-func (l *line) withdrawLocked(f *follower) bool {
-	if f.offered && l.latest == f && l.mailbox.takeBack() {
-		f.offered, l.reaching = false, true
+	switch waited := time.Since(r.began); {
+	case l.places[r.ticket.Place()] != r:
+	case r == l.follower && waited < patience:
+		return min(patience-waited, timeout), false
+	case r == l.follower:
+		// A worker takes it only after answering another, so if it is too late to leave, its lane is about to come.
+		if l.claims.Take(r.ticket) {
+			l.end(r, runtime.ErrOccupied)
+		}
+	case waited < timeout:
+		return timeout - waited, false
+	case !r.alone && l.claims.Take(r.ticket):
+		l.stalled = true
+		l.end(r, errStalled)
+	default:
+		r.overdue, r.response = true, nil
+		l.overdue++
+		l.noteIfDrained()
+		return 0, true
 	}
-	return !f.offered
+	return timeout, false
 }
 
-// halt empties the mailbox of a worker that is dead, or is about to end. It
-// reports false if the worker may have taken a request from there.
-func (l *line) halt() bool {
+// refuse lets no more requests start. Those that have lanes go on.
+func (l *line) refuse() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sent = false
-	return l.next == nil || l.withdrawLocked(l.next)
+	if l.refusal != nil {
+		return
+	}
+	if r := l.follower; r != nil && l.claims.Take(r.ticket) {
+		l.end(r, errEnding)
+	}
+	l.refusal = errEnding
+	l.noteIfDrained()
 }
 
-// callNext gives the turn to the follower, if there is one.
-func (l *line) callNext() bool {
+// isStuck reports whether the worker has been given up on for some request.
+func (l *line) isStuck() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f := l.next
-	l.next, l.taken, l.sent = nil, f != nil, f != nil && f.offered
-	if f != nil {
-		close(f.called)
+	return l.overdue > 0 || l.stalled
+}
+
+// close fails all open requests, for a worker from which nothing more will be heard.
+func (l *line) close(cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range l.places {
+		switch {
+		case r == nil:
+		case l.claims.Take(r.ticket):
+			l.end(r, &death{runtime.ErrNotStarted, cause})
+		default:
+			l.end(r, &death{runtime.ErrCrashed, cause})
+		}
 	}
-	return f != nil
+	if l.refusal == nil {
+		close(l.drained)
+	}
+	l.refusal = &death{runtime.ErrNotStarted, cause}
+	l.claims.Unmap()
+}
+
+// end needs the lock.
+func (l *line) end(r *request, err error) {
+	if l.follower != nil {
+		l.follower.began = time.Now()
+		l.follower = nil
+	}
+	l.places[r.ticket.Place()], r.err = nil, err
+	l.open--
+	if r.overdue {
+		l.overdue--
+	} else {
+		l.noteIfDrained()
+	}
+	close(r.done)
+}
+
+// noteIfDrained needs the lock. It is for when a refusal has come, or a request is no longer waited for.
+func (l *line) noteIfDrained() {
+	if l.refusal != nil && l.open == l.overdue {
+		close(l.drained)
+	}
 }

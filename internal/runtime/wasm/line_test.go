@@ -104,18 +104,30 @@ func TestFollowerOfARequestThatDiesHasNotStarted(t *testing.T) {
 }
 
 func TestAnswerOutOfTurnIsNeverPassedOn(t *testing.T) {
-	clone := unruly(t).clone(t)
-	eventually(t, "the worker has the stray request", wasm.SlipIntoMailbox(clone, abi.AppendRequest(nil, "GET", "/stray", "test", nil, nil)))
-	if got, err := inLine(clone, "/mine", nil, patience); !errors.Is(err, runtime.ErrCrashed) {
-		t.Fatalf("got %q and %v", got, err)
+	s := unruly(t)
+	w := newWitness(t, &s)
+	clone := s.clone(t)
+	wasm.SendStray(clone, abi.AppendRequest(nil, "GET", w.uri("/wait"), "test", nil, nil))
+	<-w.entered
+	mine := startInLine(clone, w.uri("/mine"))
+	time.Sleep(20 * time.Millisecond) // either order must give the same outcome
+	close(w.leave)
+	if err := <-mine; !errors.Is(err, runtime.ErrCrashed) && (!errors.Is(err, runtime.ErrNotStarted) || w.saw("/mine")) {
+		t.Fatalf("got %v", err)
 	}
 	awaitGone(t, clone)
 }
 
-// Two callers mix requests that fit the mailbox, that do not, that call out and that
+// One more caller than lanes mixes requests that fit the pipe, that do not, that call out and that
 // make much garbage, with little patience, while it is frozen and then killed.
 func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 	s := unruly(t)
+	for _, s.fn.Concurrency = range []int{1, 8} {
+		t.Run(fmt.Sprint("lanes=", s.fn.Concurrency), func(t *testing.T) { checkAnswersInLine(t, s) })
+	}
+}
+
+func checkAnswersInLine(t *testing.T, s subject) {
 	w := newWitness(t, &s)
 	var ids, answered, left atomic.Int64
 	var unrun sync.Map
@@ -148,7 +160,7 @@ func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 	for round := range uint64(20) {
 		clone := s.clone(t)
 		var callers sync.WaitGroup
-		for caller := range uint64(2) {
+		for caller := range uint64(s.fn.Lanes() + 1) {
 			callers.Go(func() {
 				for random := rand.New(rand.NewPCG(round, caller)); call(clone, random) == nil; {
 				}
@@ -174,8 +186,8 @@ func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 	t.Logf("%d were answered, and %d left the line", answered.Load(), left.Load())
 }
 
-// A worker may stop between seeing a request in the mailbox and taking it. Meanwhile
-// that one leaves, a second goes to the socket, and a third follows it.
+// A worker may stop between seeing a request in its queue and taking it. Meanwhile
+// that one leaves, a second is sent, and a third follows it.
 func TestAnswersKeepTheirOrderWhereverAWorkerStops(t *testing.T) {
 	s := unruly(t)
 	var clones sync.WaitGroup
@@ -215,9 +227,9 @@ func TestFollowerAtAnInstanceThatStallsBetweenRequestsHasNotStarted(t *testing.T
 	clone := s.clone(t)
 	syscall.Kill(clone.PID(), syscall.SIGSTOP)
 	eventually(t, "it has stopped", func() bool { return processState(clone.PID()) == "T" })
-	followed, answer := wasm.HoldTurn(clone)
+	followed, answer := wasm.HoldLane(clone)
 	follower := startInLine(clone, "/")
-	eventually(t, "the follower is in the mailbox", followed)
+	eventually(t, "the follower is in line", followed)
 	answer()
 	if err := <-follower; !errors.Is(err, runtime.ErrNotStarted) || !strings.Contains(err.Error(), "stalled") {
 		t.Fatalf("the follower got %v", err)

@@ -12,11 +12,14 @@ import (
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
-func timeOut(t *testing.T, clone runtime.Instance, uri string) {
+func timeOut(t *testing.T, clone runtime.Instance, uri string) *runtime.Overdue {
 	t.Helper()
-	if _, err := wasmtest.Get(clone, uri); !errors.Is(err, runtime.ErrTimeout) {
+	_, err := wasmtest.Get(clone, uri)
+	overdue, ok := errors.AsType[*runtime.Overdue](err)
+	if !ok || !errors.Is(err, runtime.ErrTimeout) {
 		t.Fatalf("GET %s gave %v", uri, err)
 	}
+	return overdue
 }
 
 func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
@@ -55,8 +58,8 @@ func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
 	for _, uri := range []string{"/sleep?ms=3600000", "/spin"} {
 		clone := startOn(t, r, s.spec())
-		timeOut(t, clone, uri)
-		if <-clone.(runtime.Recoverer).Recovering(); !poll.Closed(clone.Retiring()) {
+		<-timeOut(t, clone, uri).Over
+		if !poll.Closed(clone.Retiring()) {
 			t.Errorf("after %s it did not ask to be replaced", uri)
 		}
 		awaitGone(t, clone)

@@ -27,12 +27,12 @@ const workerTimerSlack = 4 * time.Millisecond
 
 // A process is a worker, seen from the node.
 type process struct {
-	pid    int
-	socket *socket
-	conn   *wire.Conn
-	calls  *callSocket
-	line   line
-	output *output.Writer
+	pid     int
+	socket  *socket
+	conn    *wire.Conn
+	traffic *traffic
+	line    line
+	output  *output.Writer
 
 	ctx  context.Context // ends when the process is killed or dies
 	kill context.CancelCauseFunc
@@ -78,27 +78,30 @@ func (p *process) start() (*exec.Cmd, error) {
 		ours.Close()
 		return nil, err
 	}
-	if p.line.mailbox, err = newMailbox(); err != nil {
+	claims, err := p.line.openClaims()
+	if err != nil {
 		conn.Close()
 		return nil, err
 	}
+	defer claims.Close()
 	p.socket, p.conn = conn, wire.NewConn(conn)
-	var theirCalls *os.File
-	if p.calls, theirCalls, err = newCallSocket(); err != nil {
-		p.closeSockets()
+	var pipes []*os.File
+	if p.traffic, pipes, err = newTraffic(); err != nil {
+		p.closeUnused()
 		return nil, err
 	}
-	defer theirCalls.Close()
+	defer pipes[0].Close()
+	defer pipes[1].Close()
 	cmd := exec.CommandContext(p.ctx, "/proc/self/exe")
 	cmd.Args = []string{wire.WorkerName}
 	cmd.Env = workerEnv
 	cmd.Stderr = p.output
-	cmd.ExtraFiles = []*os.File{theirs, p.line.mailbox.reader, theirCalls}
+	cmd.ExtraFiles = []*os.File{theirs, claims, pipes[0], pipes[1]}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)
 	lastingThreads() <- func() { started <- cmd.Start() }
 	if err := <-started; err != nil {
-		p.closeSockets()
+		p.closeUnused()
 		return nil, err
 	}
 	p.pid = cmd.Process.Pid
@@ -113,12 +116,12 @@ func socketPair() (ours, theirs *os.File, err error) {
 	return os.NewFile(uintptr(fds[0]), "node"), os.NewFile(uintptr(fds[1]), "worker"), nil
 }
 
-// closeSockets is for a process that is gone, and that nobody is talking to.
-func (p *process) closeSockets() {
+// closeUnused is for a process that is gone, and never became an instance.
+func (p *process) closeUnused() {
 	p.socket.Close()
-	p.line.mailbox.close()
-	if p.calls != nil {
-		p.calls.Close()
+	p.line.close(errKilled)
+	if p.traffic != nil {
+		p.traffic.close()
 	}
 }
 

@@ -79,8 +79,9 @@ func New(config Config) (runtime.Runtime, error) {
 func (r *wasmRuntime) Fit(m snapshot.Manifest) <-chan runtime.Fit {
 	state, err := stateOf(m)
 	return runtime.Known(runtime.Fit{
-		ColdOnly: err == nil && state.MemoryBytes == 0, // Clone says what is wrong with any other
-		Replica:  runtime.StartCost{Time: state.Cold.StartTime, Bytes: state.Cold.StartBytes},
+		ColdOnly:    err == nil && state.MemoryBytes == 0, // Clone says what is wrong with any other
+		Concurrency: 1,                                    // it has one thread
+		Replica:     runtime.StartCost{Time: state.Cold.StartTime, Bytes: state.Cold.StartBytes},
 	})
 }
 
@@ -106,7 +107,7 @@ func (r *wasmRuntime) keepOneWaiting() {
 			case r.waiting <- p:
 				delay = refillDelay
 			case <-p.gone:
-				p.closeSockets()
+				p.closeUnused()
 			}
 		} else if r.ctx.Err() == nil {
 			r.log.Warn("cannot start a waiting process", "error", err)

@@ -207,8 +207,17 @@ func (w *warmup) capture(in *instance, deadline time.Time) error {
 	return memfile.Seal(w.memory)
 }
 
+// runSample is for an instance that has no other request.
+func (in *instance) runSample(deadline time.Time) ([]byte, error) {
+	r, err := in.run(context.Background(), nil, in.fn.SampleRequest(), 0, time.Until(deadline))
+	if err != nil {
+		return nil, err
+	}
+	return r.response, nil
+}
+
 func (in *instance) sample(deadline time.Time) (abi.Response, error) {
-	answer, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.Invoke, in.fn.SampleRequest())
+	answer, err := in.runSample(deadline)
 	if err != nil {
 		return abi.Response{}, err
 	}

@@ -56,7 +56,7 @@ type instance struct {
 	concurrency  float64 // how many of those it really works on at once
 	busy         int     // those that it has, and one more if that is lined up
 	slow         bool    // nothing is lined up behind what it is doing now
-	overdue      bool    // it is waiting for a request that ran past its timeout
+	overdue      int     // requests that ran past their timeout, and still have lanes
 	idempotent   bool    // as its own revision says
 	held         bool    // ready, but waiting for the rest of its revision
 	retired      string  // why; it takes no further request
@@ -276,13 +276,13 @@ func (p *Pool) retire(in *instance, why string) {
 	if in.retired != "" {
 		return
 	}
-	if in.overdue && (poll.Closed(in.process.Retiring()) || poll.Closed(in.process.Gone())) {
+	if in.overdue > 0 && (poll.Closed(in.process.Retiring()) || poll.Closed(in.process.Gone())) {
 		why = runtime.ErrTimeout.Error()
 	}
 	in.retired, in.Ready = why, false
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *instance) bool { return other == in })
-	if in.busy == 0 || in.overdue { // nobody waits for that answer
+	if in.busy == 0 || in.overdue > 0 { // nobody waits for that answer
 		in.process.Stop()
 	}
 }

@@ -87,20 +87,19 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	release := p.releaseWhenRecovered
+	release := p.release
 	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
 	p.stopRunning(joined)
 	p.shares.Leave(time.Since(p.born), joined, took)
+	overdue, isOverdue := errors.AsType[*runtime.Overdue](err)
 	switch in.slow = occupied; {
 	case occupied:
-		release = p.release
 		return Answer{}, ErrRecheck
 	case err == ErrNotIdempotent:
-		release = p.release
 		return Answer{}, err
 	case errors.Is(err, runtime.ErrBadResponse): // the instance is none the worse
-	case errors.Is(err, runtime.ErrOverdue):
-		in.overdue = true
+	case isOverdue:
+		release = func(in *instance) { p.releaseAfter(in, overdue.Over) }
 	case err != nil:
 		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
 	default:
@@ -136,31 +135,22 @@ func (in *instance) invoke(ctx context.Context, dst, request []byte) (response [
 	return response, time.Since(began), err
 }
 
-// releaseWhenRecovered keeps an instance busy while it recovers from a timeout, so that no
-// request waits for it while another is free. mu is held.
-func (p *Pool) releaseWhenRecovered(in *instance) {
-	if recoverer, ok := in.process.(runtime.Recoverer); ok && in.retired == "" {
-		if recovered := recoverer.Recovering(); recovered != nil {
-			in.slow = true
-			go func() {
-				<-recovered
-				p.mu.Lock()
-				defer p.mu.Unlock()
-				in.slow = false
-				p.releaseRecovered(in)
-			}()
-			return
+// releaseAfter keeps a lane busy while its handler is overdue, so that no request waits for it while another is free. mu is held.
+func (p *Pool) releaseAfter(in *instance, over <-chan struct{}) {
+	in.overdue++
+	if in.retired != "" {
+		in.process.Stop()
+	}
+	go func() {
+		<-over
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if poll.Closed(in.process.Retiring()) {
+			p.retire(in, runtime.ErrTimeout.Error())
 		}
-	}
-	p.releaseRecovered(in)
-}
-
-func (p *Pool) releaseRecovered(in *instance) {
-	if in.overdue && poll.Closed(in.process.Retiring()) {
-		p.retire(in, runtime.ErrTimeout.Error())
-	}
-	in.overdue = false
-	p.release(in)
+		in.overdue--
+		p.release(in)
+	}()
 }
 
 // Parked reports whether requests wait here with no instance to count on.
@@ -285,6 +275,6 @@ func (p *Pool) offer(in *instance) {
 // mayLineUp says whether a busy instance is to be given its next request now.
 func (p *Pool) mayLineUp(in *instance) bool {
 	_, able := in.process.(runtime.Pipeliner)
-	return able && !in.slow && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
+	return able && !in.slow && in.overdue == 0 && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
 		p.ready <= p.purse.Usable() && !p.mixed()
 }

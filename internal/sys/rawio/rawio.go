@@ -32,6 +32,12 @@ func Send(fd uintptr, p []byte) (int, error) {
 	return call(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
 }
 
+// Read is read(2), for a descriptor that does not block.
+func Read(fd uintptr, p []byte) (int, error) { return call(unix.SYS_READ, fd, p, 0) }
+
+// Write is write(2), for a descriptor that does not block.
+func Write(fd uintptr, p []byte) (int, error) { return call(unix.SYS_WRITE, fd, p, 0) }
+
 func call(number, fd uintptr, p []byte, flags int) (int, error) {
 	n, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(flags|unix.MSG_DONTWAIT), 0, 0)
 	if errno != 0 {

@@ -13,3 +13,6 @@ func call(context.Context, Service, string, []byte) ([]byte, error) {
 
 // Initialising is never true outside forktree.
 func Initialising() bool { return false }
+
+// Borrower is always 0 outside forktree.
+func Borrower() uint32 { return 0 }

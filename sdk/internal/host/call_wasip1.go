@@ -29,16 +29,19 @@ type reply struct {
 
 type openCall struct {
 	replied chan reply
-	lane    *lane
+	queue   *queue
 }
 
 // These are changed only while pinned. A call is open until its reply has come,
 // even if its caller has left.
 var (
 	openCalls = map[uint32]openCall{}
-	callSlots = slots{free: hostcall.MaxOpenCalls}
+	callSlots = slots{free: hostcall.MaxOpenCalls(1)}
 	lastCall  uint32
 )
+
+// Borrower is the same for the goroutines of one request, and differs between requests that are open together.
+func Borrower() uint32 { return uint32(goruntime.Group()) }
 
 // OpenCalls counts the calls that the node has not replied to.
 func OpenCalls() int { return len(openCalls) }
@@ -48,7 +51,7 @@ func WaitingCalls() int { return callSlots.waiting() }
 
 func call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
 	goruntime.Pin()
-	lane, turn := callSlots.take(to)
+	queue, turn := callSlots.take(to)
 	goruntime.Unpin()
 	if turn != nil {
 		select {
@@ -60,13 +63,13 @@ func call(ctx context.Context, service Service, to string, payload []byte) ([]by
 	replied := make(chan reply, 1)
 	goruntime.Pin()
 	if err != nil {
-		callSlots.leave(lane, turn)
+		callSlots.leave(queue, turn)
 		goruntime.Unpin()
 		return nil, err
 	}
 	lastCall++
 	id := lastCall
-	openCalls[id] = openCall{replied, lane}
+	openCalls[id] = openCall{replied, queue}
 	startCall(id, service, unsafe.Pointer(unsafe.SliceData(payload)), uint32(len(payload)), timeoutMillis)
 	if !looping {
 		looping = true
@@ -106,7 +109,7 @@ func deliver(id uint32, r reply) {
 	c := openCalls[id]
 	delete(openCalls, id)
 	c.replied <- r
-	callSlots.release(c.lane)
+	callSlots.release(c.queue)
 }
 
 // Secret reads a secret from the node, which answers from its own memory.

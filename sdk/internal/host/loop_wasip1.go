@@ -16,6 +16,12 @@ func take(place unsafe.Pointer)
 //go:wasmimport forktree respond
 func respond(response unsafe.Pointer, size uint32)
 
+//go:wasmimport forktree answer
+func answer(lane uint32, response unsafe.Pointer, size uint32)
+
+//go:wasmimport forktree lanes
+func askLanes() uint32
+
 //go:wasmimport forktree wait
 func wait(until int64, event unsafe.Pointer)
 
@@ -35,7 +41,12 @@ func Take(buffer []byte, size uint32) []byte {
 	return buffer
 }
 
-// Respond answers the open request, or gives the running export's result.
+// Answer ends a lane's request.
+func Answer(lane int, response []byte) {
+	answer(uint32(lane), unsafe.Pointer(unsafe.SliceData(response)), uint32(len(response)))
+}
+
+// Respond gives the running export's result.
 func Respond(response []byte) {
 	respond(unsafe.Pointer(unsafe.SliceData(response)), uint32(len(response)))
 }
@@ -53,30 +64,42 @@ func AllowPreemption(allow bool) {
 
 // A Server takes requests from the loop. Its methods are called while pinned.
 type Server interface {
-	// Begin gets a request, whose bytes are valid until it is answered.
-	Begin(request []byte)
-	HangUp()
+	// Begin must Take the request.
+	Begin(lane int, size uint32)
+	HangUp(lane int)
 }
 
 var (
-	server        Server
-	requestBuffer []byte
-	mustReturn    bool
+	server     Server
+	lanes      = 1
+	mustReturn bool
 
 	looping  bool // some goroutine will see to the replies of calls
 	exported bool // the init functions are over
 )
 
 var event struct {
-	_          structs.HostLayout
-	kind       hostcall.EventKind
-	call, size uint32
+	_            structs.HostLayout
+	kind         hostcall.EventKind
+	number, size uint32
 }
 
 // Serve passes requests to s until the host wants the export to return.
 func Serve(s Server) {
 	server, mustReturn = s, false
+	setLanes(int(askLanes()))
 	RunUntil(goruntime.Never, func() bool { return mustReturn })
+}
+
+// Lanes is how many requests the instance takes at once.
+func Lanes() int { return lanes }
+
+func setLanes(n int) {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	callSlots.free += hostcall.MaxOpenCalls(n) - hostcall.MaxOpenCalls(lanes)
+	callSlots.serve()
+	lanes = n
 }
 
 // RunUntil runs all other goroutines until done, which is called while pinned.
@@ -120,14 +143,13 @@ func awaitEvent(deadline int64) (inTime bool) {
 	wait(min(until, deadline), unsafe.Pointer(&event))
 	switch event.kind {
 	case hostcall.EventRequest:
-		requestBuffer = Take(requestBuffer, event.size)
-		server.Begin(requestBuffer)
+		server.Begin(int(event.number), event.size)
 	case hostcall.EventHangUp:
-		server.HangUp()
+		server.HangUp(int(event.number))
 	case hostcall.EventAnswer:
-		deliver(event.call, reply{answer: Take(nil, event.size)})
+		deliver(event.number, reply{answer: Take(nil, event.size)})
 	case hostcall.EventFailure:
-		deliver(event.call, reply{err: errors.New(string(Take(nil, event.size)))})
+		deliver(event.number, reply{err: errors.New(string(Take(nil, event.size)))})
 	case hostcall.EventReturn:
 		mustReturn = true
 	}

@@ -6,11 +6,11 @@ import "slices"
 // slot only while it has fewer than are free, so one that has stalled holds half
 // at most, the next half of the rest, and so on.
 type slots struct {
-	free  int
-	lanes []*lane // those with a call that is open or waiting
+	free   int
+	queues []*queue // those with a call that is open or waiting
 }
 
-type lane struct {
+type queue struct {
 	to      string
 	open    int
 	waiting []chan struct{} // oldest first
@@ -18,59 +18,59 @@ type lane struct {
 
 // take returns nil if the caller has a slot. Otherwise it has one once the channel
 // is closed, and must call leave if it will not wait.
-func (s *slots) take(to string) (l *lane, turn chan struct{}) {
-	if at := slices.IndexFunc(s.lanes, func(l *lane) bool { return l.to == to }); at >= 0 {
-		l = s.lanes[at]
+func (s *slots) take(to string) (q *queue, turn chan struct{}) {
+	if at := slices.IndexFunc(s.queues, func(q *queue) bool { return q.to == to }); at >= 0 {
+		q = s.queues[at]
 	} else {
-		l = &lane{to: to}
-		s.lanes = append(s.lanes, l)
+		q = &queue{to: to}
+		s.queues = append(s.queues, q)
 	}
-	if len(l.waiting) == 0 && s.admit(l) {
-		return l, nil
+	if len(q.waiting) == 0 && s.admit(q) {
+		return q, nil
 	}
 	turn = make(chan struct{})
-	l.waiting = append(l.waiting, turn)
-	return l, turn
+	q.waiting = append(q.waiting, turn)
+	return q, turn
 }
 
 func (s *slots) waiting() (calls int) {
-	for _, l := range s.lanes {
-		calls += len(l.waiting)
+	for _, q := range s.queues {
+		calls += len(q.waiting)
 	}
 	return calls
 }
 
-func (s *slots) admit(l *lane) bool {
-	if l.open >= s.free {
+func (s *slots) admit(q *queue) bool {
+	if q.open >= s.free {
 		return false
 	}
-	l.open++
+	q.open++
 	s.free--
 	return true
 }
 
 // leave gives up a turn, or the slot if the turn has come.
-func (s *slots) leave(l *lane, turn chan struct{}) {
-	if at := slices.Index(l.waiting, turn); at >= 0 {
-		l.waiting = slices.Delete(l.waiting, at, at+1)
+func (s *slots) leave(q *queue, turn chan struct{}) {
+	if at := slices.Index(q.waiting, turn); at >= 0 {
+		q.waiting = slices.Delete(q.waiting, at, at+1)
 		s.serve()
 	} else {
-		s.release(l)
+		s.release(q)
 	}
 }
 
-func (s *slots) release(l *lane) {
-	l.open--
+func (s *slots) release(q *queue) {
+	q.open--
 	s.free++
 	s.serve()
 }
 
 func (s *slots) serve() {
-	s.lanes = slices.DeleteFunc(s.lanes, func(l *lane) bool {
-		for len(l.waiting) > 0 && s.admit(l) {
-			close(l.waiting[0])
-			l.waiting = l.waiting[1:]
+	s.queues = slices.DeleteFunc(s.queues, func(q *queue) bool {
+		for len(q.waiting) > 0 && s.admit(q) {
+			close(q.waiting[0])
+			q.waiting = q.waiting[1:]
 		}
-		return l.open == 0 && len(l.waiting) == 0
+		return q.open == 0 && len(q.waiting) == 0
 	})
 }

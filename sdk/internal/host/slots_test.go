@@ -7,14 +7,14 @@ import (
 
 func TestStalledDestinationsLeaveSlotsForOthers(t *testing.T) {
 	s := slots{free: 128}
-	var stalled []*lane
+	var stalled []*queue
 	var held []int
 	for _, to := range []string{"a", "b", "c"} {
-		var l *lane
+		var q *queue
 		for range 200 {
-			l, _ = s.take(to)
+			q, _ = s.take(to)
 		}
-		stalled, held = append(stalled, l), append(held, l.open)
+		stalled, held = append(stalled, q), append(held, q.open)
 	}
 	if !slices.Equal(held, []int{64, 32, 16}) {
 		t.Errorf("they hold %v", held)
@@ -27,12 +27,12 @@ func TestStalledDestinationsLeaveSlotsForOthers(t *testing.T) {
 
 	s.leave(stalled[0], stalled[0].waiting[5])
 	answered := 0
-	for _, l := range stalled {
-		for ; l.open > 0; answered++ {
-			s.release(l)
+	for _, q := range stalled {
+		for ; q.open > 0; answered++ {
+			s.release(q)
 		}
 	}
-	if answered != 599 || s.free != 128 || len(s.lanes) > 0 {
+	if answered != 599 || s.free != 128 || len(s.queues) > 0 {
 		t.Errorf("%d calls had a slot, and %+v is left", answered, s)
 	}
 }

@@ -102,7 +102,7 @@ func (c *Client) greet(ctx context.Context, database string) ([]byte, error) {
 		return nil, err
 	}
 	if pool.lastGreeting() == nil {
-		s, err := c.borrow(ctx, pool, false, lifespan{})
+		s, err := c.borrow(ctx, pool, claim{})
 		if err != nil {
 			return nil, err
 		}
@@ -111,7 +111,7 @@ func (c *Client) greet(ctx context.Context, database string) ([]byte, error) {
 	return pool.lastGreeting(), nil
 }
 
-func (c *Client) borrow(ctx context.Context, pool *pool, transaction bool, span lifespan) (*slot, error) {
+func (c *Client) borrow(ctx context.Context, pool *pool, wish claim) (*slot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
@@ -120,7 +120,8 @@ func (c *Client) borrow(ctx context.Context, pool *pool, transaction bool, span 
 	if c.tenant.warmup != nil {
 		limit = max(limit, c.fn.WarmupTimeout/2)
 	}
-	return pool.borrow(ctx, claim{tenant: c.tenant, client: c, transaction: transaction, lifespan: span}, limit)
+	wish.tenant, wish.borrower.client = c.tenant, c
+	return pool.borrow(ctx, wish, limit)
 }
 
 // open begins the call's loan.
@@ -130,7 +131,7 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 		return err
 	}
 	span := lifespan{time.Duration(call.LifetimeMillis) * time.Millisecond, time.Duration(call.IdleMillis) * time.Millisecond}
-	s, err := c.borrow(ctx, pool, beginsTransaction(call.Data), span)
+	s, err := c.borrow(ctx, pool, claim{borrower: borrower{number: call.Borrower}, transaction: beginsTransaction(call.Data), lifespan: span})
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (p *pool) borrow(ctx context.Context, c claim, limit time.Duration) (*slot,
 	p.change(func() {
 		p.waiters = slices.DeleteFunc(p.waiters, func(other *waiter) bool { return other == w })
 		if w.slot != nil {
-			w.slot.holder = nil
+			w.slot.holder = borrower{}
 			go p.settle(w)
 		}
 	})
@@ -153,7 +153,7 @@ const (
 )
 
 // disown notes that a slot's holder has finished with it.
-func (p *pool) disown(s *slot) { p.change(func() { s.holder = nil }) }
+func (p *pool) disown(s *slot) { p.change(func() { s.holder = borrower{} }) }
 
 // giveBack returns at once. The session is cleaned, or closed, before its slot
 // is lent again.

@@ -29,7 +29,7 @@ func tenantOf(fn *manifest.Function, release string) tenant {
 type slot struct {
 	tenant    tenant
 	idleSince time.Time // zero unless idle
-	holder    *Client   // nil unless lent
+	holder    borrower  // zero unless lent
 	lasting   bool      // its holder may want a second session before it gives this one back
 
 	session *session // may be nil, or another tenant's, until it is made ready
@@ -37,11 +37,17 @@ type slot struct {
 
 func (s *slot) idle() bool { return !s.idleSince.IsZero() }
 
+// A borrower is an instance, or one of its requests if it takes several at once.
+type borrower struct {
+	client *Client
+	number uint32
+}
+
 // A claim is a wish for a slot.
 type claim struct {
 	tenant      tenant
-	client      *Client // nil if the slot is only to be opened
-	transaction bool    // its first statement begins one
+	borrower    borrower // zero if the slot is only to be opened
+	transaction bool     // its first statement begins one
 	// impatient means that it has waited for about as long as connecting takes.
 	// Until then a busy tenant keeps its idle sessions, or else two releases that
 	// share the traffic would do little but replace each other's.
@@ -59,17 +65,17 @@ func (l lifespan) allows(age, idle time.Duration) bool {
 // slots decides who gets which connection to one database.
 type slots struct {
 	all []*slot
-	// nests means that some instance has wanted a session while it held another.
+	// nests means that some borrower has wanted a session while it held another.
 	nests bool
 }
 
 // take returns a slot for the claim, or nil if it must wait. wasIdle is how long
 // the slot's session has been idle; inherited means that it is another tenant's.
 func (ss *slots) take(c claim, now time.Time) (s *slot, wasIdle time.Duration, inherited bool) {
-	holds := c.client != nil && slices.ContainsFunc(ss.all, func(s *slot) bool { return s.holder == c.client })
+	holds := c.borrower.client != nil && slices.ContainsFunc(ss.all, func(s *slot) bool { return s.holder == c.borrower })
 	ss.nests = ss.nests || holds
-	lasting := c.client != nil && (c.transaction || ss.nests)
-	// If every slot went to an instance that then wanted a second, none could go
+	lasting := c.borrower.client != nil && (c.transaction || ss.nests)
+	// If every slot went to a borrower that then wanted a second, none could go
 	// on. So the last is kept for those that hold one already.
 	if lasting && !holds && ss.lastingHolders() >= max(c.tenant.bound-1, 1) {
 		return nil, 0, false
@@ -78,14 +84,14 @@ func (ss *slots) take(c claim, now time.Time) (s *slot, wasIdle time.Duration, i
 		return nil, 0, false
 	}
 	wasIdle, inherited = now.Sub(s.idleSince), s.tenant != c.tenant
-	s.tenant, s.idleSince, s.holder, s.lasting = c.tenant, time.Time{}, c.client, lasting
+	s.tenant, s.idleSince, s.holder, s.lasting = c.tenant, time.Time{}, c.borrower, lasting
 	return s, wasIdle, inherited
 }
 
 func (ss *slots) lastingHolders() int {
-	var holders []*Client
+	var holders []borrower
 	for _, s := range ss.all {
-		if s.holder != nil && s.lasting && !slices.Contains(holders, s.holder) {
+		if s.holder.client != nil && s.lasting && !slices.Contains(holders, s.holder) {
 			holders = append(holders, s.holder)
 		}
 	}

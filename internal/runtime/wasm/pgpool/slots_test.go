@@ -11,7 +11,7 @@ func TestTheLastSlotIsKeptFromTransactions(t *testing.T) {
 	var ss slots
 	live, first := tenant{bound: 3}, new(Client)
 	granted := func(c *Client, transaction bool) *slot {
-		s, _, _ := ss.take(claim{tenant: live, client: c, transaction: transaction}, start)
+		s, _, _ := ss.take(claim{tenant: live, borrower: borrower{client: c}, transaction: transaction}, start)
 		return s
 	}
 	if granted(first, true) == nil || granted(new(Client), true) == nil || granted(new(Client), true) != nil {
@@ -50,5 +50,20 @@ func TestWhenAnotherTenantsSlotIsTaken(t *testing.T) {
 		if (s != nil) != c.taken || inherited != c.taken || len(ss.all) != 2 {
 			t.Errorf("%s: got %+v of %d slots, inherited: %v", name, s, len(ss.all), inherited)
 		}
+	}
+}
+
+func TestRequestsOfOneInstanceDoNotPassForNestedStatements(t *testing.T) {
+	var ss slots
+	client := new(Client)
+	granted := func(request uint32, transaction bool) bool {
+		s, _, _ := ss.take(claim{tenant: tenant{bound: 3}, borrower: borrower{client, request}, transaction: transaction}, start)
+		return s != nil
+	}
+	if !granted(1, true) || !granted(2, true) || granted(3, true) || ss.nests {
+		t.Fatal("a pool of three should allow two transactions")
+	}
+	if !granted(2, false) {
+		t.Error("a statement beside a transaction was kept from the last slot")
 	}
 }

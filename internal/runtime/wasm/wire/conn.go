@@ -12,12 +12,14 @@ import (
 )
 
 const (
-	headerBytes = 5        // the kind, then the payload's length
-	bufferBytes = 16 << 10 // a frame this small costs one system call and no allocation
+	headerBytes = 5 // the kind, then the payload's length
 	maxFiles    = 2
 )
 
-// A Socket is one end of a Unix stream socket. Read and Write may be partial.
+// BufferBytes is the size up to which a frame costs one system call and no allocation.
+const BufferBytes = 16 << 10
+
+// A Socket is one end of a Unix stream socket, or of pipes. Read and Write may be partial.
 type Socket interface {
 	Read(data, control []byte) (n, controlBytes int, err error)
 	Write(data, control []byte) (n int, err error)
@@ -37,8 +39,8 @@ type Conn struct {
 func NewConn(socket Socket) *Conn {
 	return &Conn{
 		socket:  socket,
-		out:     make([]byte, 0, bufferBytes),
-		in:      make([]byte, bufferBytes),
+		out:     make([]byte, 0, BufferBytes),
+		in:      make([]byte, BufferBytes),
 		control: make([]byte, unix.CmsgSpace(4*maxFiles)),
 	}
 }
@@ -61,12 +63,34 @@ func (c *Conn) Send(kind Kind, payload []byte, files ...*os.File) error {
 		control = unix.UnixRights(fds...)
 		defer runtime.KeepAlive(files)
 	}
-	head := binary.LittleEndian.AppendUint32(append(c.out[:0], byte(kind)), uint32(len(payload)))
+	head := appendHeader(c.out[:0], kind, len(payload))
 	fits := min(len(payload), cap(head)-len(head))
 	if err := c.write(append(head, payload[:fits]...), control); err != nil {
 		return err
 	}
 	return c.write(payload[fits:], nil)
+}
+
+// SendNumbered writes the frame that AppendNumbered makes. The system call is given a copy of the parts.
+func (c *Conn) SendNumbered(kind Kind, number uint64, parts ...[]byte) error {
+	return c.write(AppendNumbered(c.out[:0], kind, number, parts...), nil)
+}
+
+// AppendNumbered appends a frame whose payload is a number and then the parts.
+func AppendNumbered(dst []byte, kind Kind, number uint64, parts ...[]byte) []byte {
+	size := NumberBytes
+	for _, part := range parts {
+		size += len(part)
+	}
+	dst = binary.LittleEndian.AppendUint64(appendHeader(dst, kind, size), number)
+	for _, part := range parts {
+		dst = append(dst, part...)
+	}
+	return dst
+}
+
+func appendHeader(dst []byte, kind Kind, size int) []byte {
+	return binary.LittleEndian.AppendUint32(append(dst, byte(kind)), uint32(size))
 }
 
 func (c *Conn) write(data, control []byte) error {

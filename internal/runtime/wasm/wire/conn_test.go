@@ -21,7 +21,7 @@ func (s *trickle) Write(data, _ []byte) (int, error) {
 }
 
 func TestFramesSurviveAnySplit(t *testing.T) {
-	sizes := []int{0, 1, bufferBytes - headerBytes, 3, bufferBytes, bufferBytes + 1, 5 * bufferBytes, 2}
+	sizes := []int{0, 1, BufferBytes - headerBytes, 3, BufferBytes, BufferBytes + 1, 5 * BufferBytes, 2}
 	for _, step := range []int{1, 7, 4096, 1 << 20} {
 		conn := NewConn(&trickle{step: step})
 		for i, size := range sizes {
@@ -39,12 +39,12 @@ func TestFramesSurviveAnySplit(t *testing.T) {
 
 func TestFrameSurvivesADeadlineInItsMiddle(t *testing.T) {
 	sent, arrived := &trickle{step: 1 << 20}, &trickle{step: 1 << 20}
-	want := bytes.Repeat([]byte("frame"), bufferBytes)
+	want := bytes.Repeat([]byte("frame"), BufferBytes)
 	if err := NewConn(sent).Send(Done, want); err != nil {
 		t.Fatal(err)
 	}
 	conn := NewConn(arrived)
-	for _, bytes := range []int{2, headerBytes, bufferBytes} {
+	for _, bytes := range []int{2, headerBytes, BufferBytes} {
 		arrived.Buffer.Write(sent.Next(bytes))
 		if _, _, err := conn.Receive(len(want)); err == nil {
 			t.Fatal("part of a frame was received")
@@ -59,7 +59,7 @@ func TestFrameSurvivesADeadlineInItsMiddle(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte("\x10\x02\x00\x00\x00hi\x10\xff\xff\xff\xff"), uint8(3))
 	f.Fuzz(func(t *testing.T, stream []byte, step uint8) {
-		const limit = 2 * bufferBytes
+		const limit = 2 * BufferBytes
 		in, out := NewConn(&trickle{*bytes.NewBuffer(stream), int(step) + 1}), &trickle{step: limit}
 		for echo := NewConn(out); ; {
 			kind, payload, err := in.Receive(limit)

@@ -1,7 +1,7 @@
 // Package wire is what a node and one of its worker processes say to each
-// other, over two socket pairs. On the first the node sends one order at a time,
-// and the worker ends it with Done or Failed. The second carries what may happen
-// at any time: the guest's calls with their replies, and notices.
+// other. On a socket pair the node sends one order at a time, and the worker ends it
+// with Done or Failed. Two pipes carry the traffic, which may come at any time: requests
+// and responses, the guest's calls with their replies, and notices.
 package wire
 
 import (
@@ -13,22 +13,13 @@ import (
 // WorkerName is a worker's argv[0], and is how it knows that it is one.
 const WorkerName = "forktree-worker"
 
-// The worker's ends of the socket pairs.
+// The worker's descriptors.
 const (
-	WorkerFD = 3 // for orders
-	CallsFD  = 5
+	WorkerFD = iota + 3 // for orders
+	ClaimsFD
+	TrafficInFD
+	TrafficOutFD
 )
-
-// MailboxFD is a datagram socket, on which the node may leave a ticket and a request,
-// at most MailboxBytes in all, while another runs. The worker takes it as its next Invoke.
-const (
-	MailboxFD    = 4
-	MailboxBytes = 32 << 10
-)
-
-// A Ticket names a request in the mailbox. One that came as an order has the zero
-// Ticket. Each response ends with its request's, so none can be taken for another's.
-type Ticket [8]byte
 
 // A Kind says what a frame holds.
 type Kind uint8
@@ -40,9 +31,8 @@ const (
 	Boot                     // the module, for its data; runs the cold start. Done holds 1 if the guest has a scheduler
 	Capture                  // Done holds the State
 	Restore                  // Birth; starts a clone from the snapshot
-	Invoke                   // a request; Done holds the response and a Ticket
 	Refresh                  // the hook's input; in place of Boot, for a memory file that holds a snapshot
-	Finish                   // ends the instance's work. It may also come during an Invoke that has run too long
+	Finish                   // ends the instance's work. It may also come beside requests that have run too long
 	Rest                     // a uint64 time, in which the guest is to come to rest. Done holds what is still going on
 	RunHooks                 // in a replica, in place of Capture and Restore
 	Skip                     // a uint64 time, by which a trial clone's clocks move ahead
@@ -51,7 +41,7 @@ const (
 // Reports, from the worker.
 const (
 	Done      Kind = iota + 16
-	Failed         // why; the worker then exits
+	Failed         // why, also among the traffic; the worker then exits
 	Faults         // a uint64 base address, with the userfaultfd that watches it
 	Finishing      // the worker has got the order Finish
 	Finished       // in place of Done for Finish, with a description of the work that was cut off, if any
@@ -67,16 +57,18 @@ const (
 
 // Notices, from the worker.
 const (
-	Cancel Kind = iota + 48 // a CallID
-	Grown                   // the uint64 bytes that the instance now needs set aside
-	Retire                  // why the instance should be replaced
+	Cancel   Kind = iota + 48 // a CallID
+	Grown                     // the uint64 bytes that the instance now needs set aside
+	Retire                    // why the instance should be replaced
+	Response                  // a Ticket, then the response
 )
 
 // Replies and notices, from the node.
 const (
 	Answer   Kind = iota + 64 // a CallID, then the answer
 	NoAnswer                  // a CallID, then why there is none
-	HangUp                    // the uint64 number of requests that were answered before the one whose client has gone
+	Request                   // a Ticket, then the request
+	HangUp                    // the Ticket of a request whose client has gone
 )
 
 // A CallID is the guest's own uint32 name for a call, or Blocking.
@@ -85,9 +77,9 @@ type CallID uint64
 // Blocking names the call for which the whole guest waits.
 const Blocking CallID = 1 << 32
 
-// The sizes of a call's first fields.
+// The sizes of a CallID or a Ticket, and of a call's timeout.
 const (
-	CallIDBytes  = 8
+	NumberBytes  = 8
 	TimeoutBytes = 4
 )
 
@@ -99,6 +91,7 @@ type Setup struct {
 	DirtyBudgetBytes int64
 	ReservedBytes    int64 // what the node has set aside; 0 during a deploy, when memory is not reported
 	MaxMessageBytes  int
+	Lanes            int
 	Grace            time.Duration
 	RestLimit        time.Duration // how long a guest that is to be captured may take to come to rest
 	Replica          string        // its identity, if it is one

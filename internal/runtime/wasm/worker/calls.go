@@ -27,9 +27,10 @@ func (w *worker) startCall(args []uint64) (int32, error) {
 	if !known {
 		return 0, fmt.Errorf("the function called the unknown service %d", args[1])
 	}
-	if w.openCalls++; w.openCalls > hostcall.MaxOpenCalls {
-		return 0, fmt.Errorf("the function has more than %d calls open", hostcall.MaxOpenCalls)
+	if most := hostcall.MaxOpenCalls(len(w.lanes)); w.openCalls == most {
+		return 0, fmt.Errorf("the function has more than %d calls open", most)
 	}
+	w.openCalls++
 	return 0, w.sendCall(kind, wire.CallID(args[0]), args[2], args[3], args[4])
 }
 
@@ -42,12 +43,13 @@ func (w *worker) sendCall(kind wire.Kind, id wire.CallID, address, size, timeout
 	if err != nil {
 		return err
 	}
-	message := littleEndian.AppendUint64(make([]byte, 0, wire.CallIDBytes+wire.TimeoutBytes+len(payload)), uint64(id))
-	return w.calls.Send(kind, append(littleEndian.AppendUint32(message, uint32(timeoutMillis)), payload...))
+	var timeout [wire.TimeoutBytes]byte
+	littleEndian.PutUint32(timeout[:], uint32(timeoutMillis))
+	return w.traffic.SendNumbered(kind, uint64(id), timeout[:], payload)
 }
 
 func (w *worker) cancelCall(args []uint64) (int32, error) {
-	return 0, w.calls.Send(wire.Cancel, littleEndian.AppendUint64(nil, args[0]))
+	return 0, w.traffic.SendNumbered(wire.Cancel, args[0])
 }
 
 // blockingCall returns an import that takes a payload and perhaps a timeout, and
@@ -83,19 +85,22 @@ func (w *worker) awaitBlocking() (reply, error) {
 	}
 }
 
-// readMessage waits for a reply or a notice from the node.
+// readMessage waits for a request, a reply or a notice from the node.
 func (w *worker) readMessage() error {
-	kind, message, err := w.calls.Receive(math.MaxInt32)
+	kind, message, err := w.traffic.Receive(math.MaxInt32)
 	if err != nil {
 		return err
 	}
-	if len(message) < wire.CallIDBytes {
+	if len(message) < wire.NumberBytes {
 		return errors.New("a message from the node is too short")
 	}
-	if number := littleEndian.Uint64(message); kind == wire.HangUp {
-		w.hungUp = max(w.hungUp, number+1)
-	} else {
-		w.replies = append(w.replies, reply{wire.CallID(number), bytes.Clone(message[wire.CallIDBytes:]), kind == wire.NoAnswer})
+	switch number, payload := littleEndian.Uint64(message), message[wire.NumberBytes:]; kind {
+	case wire.Request:
+		w.enqueue(wire.Ticket(number), payload)
+	case wire.HangUp:
+		w.noteHangUp(wire.Ticket(number))
+	default:
+		w.replies = append(w.replies, reply{wire.CallID(number), bytes.Clone(payload), kind == wire.NoAnswer})
 	}
 	return nil
 }

@@ -3,12 +3,12 @@ package worker
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
-	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
 // A guest with a scheduler spends its time inside serveExport, and gets requests,
@@ -27,7 +27,11 @@ func (w *worker) nextOrder() (order, error) {
 		return *w.waiting, nil
 	}
 	for {
-		if next, ok, err := w.receive(nil, true); ok || err != nil {
+		if lane, ok := w.takeRequest(); ok {
+			if err := w.invoke(lane); err != nil {
+				return order{}, err
+			}
+		} else if next, ok, err := w.receive(nil, true); ok || err != nil {
 			return next, err
 		}
 	}
@@ -37,60 +41,68 @@ func (w *worker) nextOrder() (order, error) {
 // args[0], and writes the event at args[1].
 func (w *worker) wait(args []uint64) (int32, error) {
 	w.preempter.yielded.Store(true)
-	if w.ranAlone && !w.requestOpen {
+	if w.ranAlone && w.open == 0 {
 		w.ranAlone = false
 		if err := w.reportMemory(); err != nil {
 			return 0, err
 		}
 	}
-	kind, call, err := w.nextEvent(time.Duration(args[0]))
+	kind, number, err := w.nextEvent(time.Duration(args[0]))
 	if err != nil {
 		return 0, err
 	}
-	w.ranAlone = w.ranAlone || !w.requestOpen
+	w.ranAlone = w.ranAlone || w.open == 0
 	event, err := w.guest.bytes(args[1], 12)
 	if err == nil {
 		littleEndian.PutUint32(event, uint32(kind))
-		littleEndian.PutUint32(event[4:], uint32(call))
+		littleEndian.PutUint32(event[4:], uint32(number))
 		littleEndian.PutUint32(event[8:], uint32(len(w.input)))
 	}
 	return 0, err
 }
 
-// nextEvent leaves the event's bytes in w.input.
-func (w *worker) nextEvent(until time.Duration) (hostcall.EventKind, wire.CallID, error) {
+// nextEvent returns an event with the number of its call or its lane, and leaves its bytes in w.input.
+func (w *worker) nextEvent(until time.Duration) (kind hostcall.EventKind, number int, err error) {
 	w.input = nil
-	if len(w.replies) == 0 && !w.clientGone() {
-		var timeout *unix.Timespec
-		if until != math.MaxInt64 {
-			timeout = new(unix.NsecToTimespec(int64(max(max(until, 0)-w.clock.monotonic(), 0))))
-		}
-		next, ok, err := w.receive(timeout, w.serving && w.waiting == nil)
-		switch {
-		case err != nil:
-			return 0, 0, err
-		case ok && next.kind == wire.Invoke:
-			w.input, w.requestOpen = next.payload, true
-			return hostcall.EventRequest, 0, nil
-		case ok:
-			w.waiting = new(next)
-			return hostcall.EventReturn, 0, nil
-		}
+	if kind, number = w.takeEvent(); kind != hostcall.EventNone {
+		return kind, number, nil
 	}
-	if w.clientGone() {
-		w.hungUp = 0
-		return hostcall.EventHangUp, 0, nil
+	var timeout *unix.Timespec
+	if until != math.MaxInt64 {
+		timeout = new(unix.NsecToTimespec(int64(max(max(until, 0)-w.clock.monotonic(), 0))))
 	}
-	if len(w.replies) == 0 {
-		return hostcall.EventNone, 0, nil
+	next, ok, err := w.receive(timeout, w.takesRequests())
+	switch {
+	case err != nil:
+		return 0, 0, err
+	case ok:
+		w.waiting = new(next)
+		return hostcall.EventReturn, 0, nil
 	}
-	first := w.replies[0]
-	w.input, w.replies = first.bytes, w.replies[1:]
-	w.openCalls--
-	if first.failed {
-		return hostcall.EventFailure, first.call, nil
-	}
-	return hostcall.EventAnswer, first.call, nil
+	kind, number = w.takeEvent()
+	return kind, number, nil
 }
 
-func (w *worker) clientGone() bool { return w.requestOpen && w.hungUp == w.answered+1 }
+func (w *worker) takesRequests() bool { return w.serving && w.waiting == nil }
+
+// takeEvent does not wait. Requests that are open come before a new one.
+func (w *worker) takeEvent() (hostcall.EventKind, int) {
+	if lane, ok := w.takeHangUp(); ok {
+		return hostcall.EventHangUp, lane
+	}
+	if len(w.replies) > 0 {
+		first := w.replies[0]
+		w.input, w.replies = first.bytes, slices.Delete(w.replies, 0, 1)
+		w.openCalls--
+		if first.failed {
+			return hostcall.EventFailure, int(first.call)
+		}
+		return hostcall.EventAnswer, int(first.call)
+	}
+	if w.takesRequests() {
+		if lane, ok := w.takeRequest(); ok {
+			return hostcall.EventRequest, lane
+		}
+	}
+	return hostcall.EventNone, 0
+}

@@ -56,16 +56,17 @@ type guest struct {
 	faults *os.File
 }
 
-func isBlockingSQL(wanted *wasmtime.ImportType) bool {
-	name := wanted.Name()
-	return wanted.Module() == hostModule && name != nil && *name == "sql"
+func (w *worker) imports(name string) bool {
+	return slices.ContainsFunc(w.module.Imports(), func(wanted *wasmtime.ImportType) bool {
+		return wanted.Module() == hostModule && wanted.Name() != nil && *wanted.Name() == name
+	})
 }
 
 func (w *worker) instantiate() (*guest, error) {
 	store := wasmtime.NewStore(w.engine)
 	store.Limiter(w.setup.MemoryLimitBytes, min(maxTableElements, w.setup.MemoryLimitBytes/tableShare/maxTables/tableElementBytes), 1, maxTables, 1)
 	instance, err := w.linker.Instantiate(store, w.module)
-	if err != nil && slices.ContainsFunc(w.module.Imports(), isBlockingSQL) {
+	if err != nil && w.imports("sql") {
 		return nil, errors.New("the module imports forktree.sql, as the SDK of 0.1 did, and nodes no longer have it; " +
 			"run `forktree new --update-sdk FOLDER`, or update the SDK in go.mod, and deploy again")
 	} else if err != nil {

@@ -1,9 +1,8 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
-	"os"
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
@@ -57,6 +56,8 @@ func (w *worker) defineHost() error {
 	return errors.Join(
 		w.define(hostModule, "take", "i", w.take),
 		w.define(hostModule, "respond", "ii", w.respond),
+		w.define(hostModule, "answer", "iii", w.answer),
+		w.define(hostModule, "lanes", ":i", func([]uint64) (int32, error) { return int32(len(w.lanes)), nil }),
 		w.define(hostModule, "wait", "Ii", w.wait),
 		w.define(hostModule, "call", "iiiii", w.startCall),
 		w.define(hostModule, "cancel", "i", w.cancelCall),
@@ -90,24 +91,16 @@ func (w *worker) take(args []uint64) (int32, error) {
 	return 0, err
 }
 
-// respond sends the open request's answer at once if the guest has a scheduler,
+// respond sends the first lane's answer at once if the guest has a scheduler,
 // since that guest may go on working.
 func (w *worker) respond(args []uint64) (int32, error) {
+	if w.serving && w.open > 0 {
+		return w.answer([]uint64{0, args[0], args[1]})
+	}
 	response, err := w.guest.bytes(args[0], args[1])
-	if err != nil {
+	if err = cmp.Or(err, w.checkLength(response)); err != nil {
 		return 0, err
 	}
-	if len(response) > w.setup.MaxMessageBytes {
-		err = fmt.Errorf("a response of %d bytes is too long; raise max_body_kb in the manifest", len(response))
-		if !w.requestOpen {
-			return 0, err
-		}
-		fmt.Fprintln(os.Stderr, "forktree:", err)
-		response = nil
-	}
 	w.response = append(w.response[:0], response...)
-	if w.requestOpen {
-		return 0, w.answer()
-	}
 	return 0, nil
 }

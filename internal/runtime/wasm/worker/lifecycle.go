@@ -57,7 +57,7 @@ func (w *worker) finish() (cutOff []byte, err error) {
 		return nil, err
 	}
 	const isLast = 1
-	w.serving, w.requestOpen = false, false
+	w.serving = false
 	return w.callHook(finishExport, millis(w.setup.Grace), int32(isLast))
 }
 

@@ -62,7 +62,7 @@ func (w *worker) reportMemory() error {
 		return nil
 	}
 	m.reserved = used + max(used/8, leastStep)
-	return w.calls.Send(wire.Grown, littleEndian.AppendUint64(nil, uint64(m.reserved)))
+	return w.traffic.SendNumbered(wire.Grown, uint64(m.reserved))
 }
 
 // retire asks the node, once, to replace an instance that serves.
@@ -71,7 +71,7 @@ func (w *worker) retire(why string) error {
 		return nil
 	}
 	w.guest.fullSize = 0
-	return w.calls.Send(wire.Retire, []byte(why))
+	return w.traffic.Send(wire.Retire, []byte(why))
 }
 
 // release is an import that takes the address and size of memory whose content no longer matters.

@@ -31,14 +31,15 @@ func RunIfAsked() {
 		return
 	}
 	runtime.LockOSThread() // the guest needs the main thread's large stack, and its timer slack
-	w := &worker{orderSocket: blockingSocket{fd: wire.WorkerFD}, callSocket: blockingSocket{fd: wire.CallsFD}}
-	w.conn, w.calls = wire.NewConn(&w.orderSocket), wire.NewConn(&w.callSocket)
+	w := &worker{conn: wire.NewConn(orderSocket{}), traffic: wire.NewConn(trafficPipes{})}
 	err := w.prepare()
 	for err == nil {
 		err = w.obeyNext()
 	}
 	if !errors.Is(err, io.EOF) {
-		_ = w.conn.Send(wire.Failed, []byte(err.Error())) // if the node is gone, nobody is left to tell
+		for _, conn := range []*wire.Conn{w.conn, w.traffic} {
+			_ = conn.Send(wire.Failed, []byte(err.Error())) // if the node is gone, nobody is left to tell
+		}
 	}
 	unix.Exit(1)
 }
@@ -46,18 +47,15 @@ func RunIfAsked() {
 const maxOrderBytes = math.MaxInt32
 
 type worker struct {
-	orderSocket, callSocket blockingSocket
-	conn, calls             *wire.Conn
-	callsFirst              bool // which of the two has the next turn when both are ready
+	conn, traffic *wire.Conn
+	claims        *wire.Claims
 
 	engine    *wasmtime.Engine
 	linker    *wasmtime.Linker
 	meter     *meter
 	preempter preempter
 
-	mailbox [wire.MailboxBytes]byte
-	ticket  wire.Ticket // of the present order
-	waiting *order      // one for which the guest is returning from serveExport
+	waiting *order // one for which the guest is returning from serveExport
 
 	// Set by Load.
 	setup  wire.Setup
@@ -69,12 +67,14 @@ type worker struct {
 	input    []byte // what the guest's next call of "take" gets
 	response []byte
 
+	lanes   []wire.Ticket // of the requests that the guest has; 0 in one that is free
+	open    int           // lanes that are not
+	queue   []request
+	hangUps []wire.Ticket // of those in lanes, until the guest knows
+
 	// For a guest with a scheduler.
-	serving     bool   // it runs serveExport between orders
-	requestOpen bool   // it has a request that it has not answered
-	answered    uint64 // requests so far
-	hungUp      uint64 // the number of the latest request whose client has gone, from 1, until the guest knows
-	ranAlone    bool   // it has run with no request open since the meter was read
+	serving  bool // it runs serveExport between orders
+	ranAlone bool // it has run with no request open since the meter was read
 
 	openCalls int
 	replies   []reply // those that the guest has not had; at most openCalls
@@ -93,6 +93,10 @@ func (w *worker) prepare() (err error) {
 	askForShortTurns()
 	go w.preempter.run()
 
+	if w.claims, err = wire.MapClaims(wire.ClaimsFD); err != nil {
+		return err
+	}
+	unix.Close(wire.ClaimsFD)
 	if w.meter, err = newMeter(); err != nil {
 		return err
 	}
@@ -114,8 +118,6 @@ func (w *worker) obeyNext() error {
 	var result []byte
 	report, payload := wire.Done, next.payload
 	switch next.kind {
-	case wire.Invoke:
-		return w.invoke(payload)
 	case wire.Finish:
 		report = wire.Finished
 		result, err = w.finish()
@@ -173,35 +175,29 @@ func (w *worker) load(setup []byte) error {
 	if err := w.refuseOtherWASI(); err != nil {
 		return err
 	}
+	if w.setup.Lanes > 1 && !w.imports("answer") {
+		return errors.New("the module takes one request at a time, since it does not import forktree.answer; " +
+			"leave concurrency out of the manifest, or build it with this release's SDK")
+	}
+	w.lanes = make([]wire.Ticket, w.setup.Lanes)
 	w.clock = resumeClock(w.setup.State)
 	w.meter.begin(w.setup.ReservedBytes)
 	return sandbox.Seal()
 }
 
-// invoke is for a guest with no scheduler.
-func (w *worker) invoke(request []byte) error {
+// invoke gives the request in w.input to a guest with no scheduler.
+func (w *worker) invoke(lane int) error {
 	if w.guest.handle == nil {
 		return errors.New("a request came after the function had finished")
 	}
-	w.input, w.response = request, w.response[:0]
-	if err := w.call(w.guest.handle, int32(len(request))); err != nil {
+	w.response = w.response[:0]
+	if err := w.call(w.guest.handle, int32(len(w.input))); err != nil {
 		return err
 	}
 	if len(w.response) == 0 {
 		return errors.New(handleExport + " returned without calling respond")
 	}
-	return w.answer()
-}
-
-// answer ends the present request with w.response.
-func (w *worker) answer() error {
-	w.requestOpen, w.ranAlone = false, false
-	w.answered++
-	w.response = append(w.response, w.ticket[:]...)
-	if err := w.conn.Send(wire.Done, w.response); err != nil {
-		return err
-	}
-	return w.reportMemory()
+	return w.sendResponse(lane, w.response)
 }
 
 // askForShortTurns lets a request take a core from bulk work as soon as it wakes,

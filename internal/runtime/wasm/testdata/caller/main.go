@@ -1,7 +1,7 @@
 // Caller is a function for tests of calls to hosts and databases.
 //
 // START is a statement that it runs on a Conn, which it keeps. CACHE makes it the cache in cache.go,
-// RECIPES the shop in recipes.go, WRAPPED useWrappedConn, and AGED newAged.
+// RECIPES the shop in recipes.go, WRAPPED useWrappedConn, TENANTS actAsBuyer, and AGED newAged.
 package main
 
 import (
@@ -67,6 +67,8 @@ func init() {
 	}
 	if os.Getenv("RECIPES") != "" {
 		sdk.Handle(newShop())
+	} else if os.Getenv("TENANTS") != "" {
+		sdk.Handle(http.HandlerFunc(actAsBuyer))
 	} else if os.Getenv("AGED") != "" {
 		sdk.Handle(newAged())
 	} else if os.Getenv("WRAPPED") != "" {

@@ -1,0 +1,77 @@
+package sdk
+
+import (
+	"context"
+
+	"github.com/forktree/forktree/sdk/internal/goruntime"
+	"github.com/forktree/forktree/sdk/internal/host"
+)
+
+// A server has the instance's requests. It is changed only while pinned.
+type server struct {
+	lanes      []*lane // as many as have been needed at once
+	open       int
+	beganAlone bool // there was no other work when the latest request began
+	begun      bool // it has had a request since the init functions, or since the AfterClone hooks
+}
+
+var requests server
+
+// A lane runs the handler for one request after another, in one goroutine, which so keeps the stack that it has grown.
+type lane struct {
+	number            int
+	begun             chan struct{}
+	request, response []byte
+	ctx               context.Context    // of the open request
+	cancel            context.CancelFunc // nil if there is none
+}
+
+// mostKeptBytes bounds each buffer that a lane other than the first keeps between requests.
+const mostKeptBytes = 64 << 10
+
+func (s *server) Begin(number int, size uint32) {
+	s.beganAlone = s.open == 0 && len(function.flush) == 0 && atRest() && goruntime.NextTimer() == goruntime.Never
+	s.begun = true
+	s.open++
+	for len(s.lanes) <= number {
+		l := &lane{number: len(s.lanes), begun: make(chan struct{}, 1)}
+		s.lanes = append(s.lanes, l)
+		go l.serve()
+	}
+	l := s.lanes[number]
+	l.request = host.Take(l.request, size)
+	l.ctx, l.cancel = context.WithCancel(baseContext)
+	l.begun <- struct{}{}
+}
+
+func (s *server) HangUp(number int) {
+	if cancel := s.lanes[number].cancel; cancel != nil {
+		go cancel() // it takes locks, which a pinned goroutine must not wait for
+	}
+}
+
+func (l *lane) serve() {
+	defer func() { // the handler has called runtime.Goexit
+		l.respond(nil)
+		go l.serve()
+	}()
+	for range l.begun {
+		if host.Lanes() > 1 {
+			goruntime.SetGroup(l.number + 1)
+		}
+		l.response = handle(l.ctx, l.cancel, function.handler, l.request, l.response[:0])
+		l.respond(l.response)
+	}
+}
+
+func (l *lane) respond(response []byte) {
+	l.cancel()
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	l.ctx, l.cancel = nil, nil
+	requests.open--
+	host.Answer(l.number, response)
+	if l.number > 0 && max(cap(l.request), cap(l.response)) > mostKeptBytes {
+		l.request, l.response = nil, nil
+	}
+}
