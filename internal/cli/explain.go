@@ -89,8 +89,8 @@ func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 			continue
 		}
 		as := e.Mode + " fork"
-		if e.Mode == event.ModeStandby {
-			as = "standby copy"
+		if e.Mode == event.ModeStandby || e.Mode == event.ModeCached {
+			as = e.Mode + " copy"
 		}
 		fmt.Fprintf(w, "%s  %s goes to %s as a %s, chosen by %s\n", at, e.Function, e.Subject(), as, e.Why.GetPlanner())
 		if e.Why != nil {

@@ -20,11 +20,16 @@ import (
 	"github.com/forktree/forktree/internal/runtime/output"
 )
 
+// maxCacheMB keeps sums of bytes from overflowing.
+const maxCacheMB = 1 << 30
+
 // nodeLimits are the settings that `up` passes on to its nodes.
 type nodeLimits struct {
 	room, slots, waiting int
 	memoryMB, standbyMB  int64
 	reserveMB            int64 // negative unless it is given
+	cacheMB              int64
+	cacheFlag            *pflag.Flag
 	lazyLatency          time.Duration
 	logLevel             slog.Level
 }
@@ -39,6 +44,9 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	// off because only the operator knows what the machine can spare. Set it in production. See journal/decisions/bounds.md.
 	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
 	flags.Int64Var(&l.standbyMB, "standby-mb", standby.DefaultMB, "most memory to keep filled with the images of functions that the node is not running")
+	flags.Int64Var(&l.cacheMB, "disk-cache-mb", standby.DefaultCacheMB,
+		"most disk space for images cached beside the stored copies; unless given, there is none with --standby-mb 0")
+	l.cacheFlag = flags.Lookup("disk-cache-mb")
 	// A reserve spares the copies made ahead of demand; what that saves was not measured. It is off because a spike must
 	// then copy first: on 32 machines a burst lost 22 to 26% with the image evicted, and nothing with standby. Use it where
 	// idle nodes must not fetch images, or to measure that case. See journal/decisions/standby.md and journal/decisions/touched-memory.md.
@@ -65,6 +73,10 @@ func (l nodeLimits) validate() error {
 	switch {
 	case l.room < 0 || l.waiting < 0 || l.memoryMB < 0 || l.standbyMB < 0 || l.reserveMB < -1 || l.lazyLatency < 0:
 		return usagef("--room, --waiting, --memory-limit-mb, --standby-mb, --reserve-mb and --lazy-latency cannot be negative")
+	case l.cacheMB < 0 || l.cacheMB > maxCacheMB:
+		return usagef("--disk-cache-mb must be from 0 to %d", maxCacheMB)
+	case l.cacheMB > 0 && l.cacheFlag.Changed && l.reserveMB >= 0:
+		return usagef("--reserve-mb copies no image ahead of demand, so it cannot go with --disk-cache-mb")
 	case l.slots < 1:
 		return usagef("--slots must be at least 1")
 	}
@@ -77,6 +89,9 @@ func (l nodeLimits) apply(config *node.Config) {
 	config.StandbyLimit = l.standbyMB << 20
 	if config.ReserveOnly = l.reserveMB >= 0; config.ReserveOnly {
 		config.StandbyLimit = l.reserveMB << 20
+	}
+	if !config.ReserveOnly && (l.standbyMB > 0 || l.cacheFlag.Changed) {
+		config.CacheLimit = l.cacheMB << 20
 	}
 	config.Log = slog.New(slog.NewTextHandler(nodeLog, &slog.HandlerOptions{Level: l.logLevel}))
 }

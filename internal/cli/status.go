@@ -75,7 +75,7 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	table := newTable(w)
 	defer table.Flush()
-	fmt.Fprintln(table, "NODE\tSITE\tGATEWAY\tSTATE\tINSTANCES\tIMAGES\tSTANDBY\tLINKS\tROLES")
+	fmt.Fprintln(table, "NODE\tSITE\tGATEWAY\tSTATE\tINSTANCES\tIMAGES\tSTANDBY\tDISK CACHE\tLINKS\tROLES")
 	for _, member := range status.Members {
 		fmt.Fprintf(table, "%s\t%s\t%s\t", member.Name, member.Site, member.GatewayUrl)
 		node := answers[member.Name]
@@ -94,8 +94,9 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 		} else if node.Unconfirmed {
 			state = "forwarding"
 		}
-		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%s\t%d/%d\t%s\n", state, len(node.Instances), member.Room, len(node.Images),
-			node.StandbyBytes>>20, megabytes(node.StandbyLimitBytes), used, used+free, roles(node))
+		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%s\t%d/%s\t%d/%d\t%s\n", state, len(node.Instances), member.Room, len(node.Images),
+			node.StandbyBytes>>20, megabytes(node.StandbyLimitBytes), node.CacheBytes>>20, megabytes(node.CacheLimitBytes),
+			used, used+free, roles(node))
 	}
 }
 
@@ -117,18 +118,26 @@ func printFunctions(w io.Writer, status *apiv1.StatusResponse) {
 		fmt.Fprintln(w, "\nNo function is deployed.")
 		return
 	}
-	instances := map[string]int{}
+	instances, inMemory, cached := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, node := range status.Nodes {
 		for _, instance := range node.Instances {
 			instances[instance.Function]++
 		}
+		for _, image := range node.Images {
+			if image.Whole {
+				inMemory[image.Snapshot]++
+			}
+		}
+		for _, id := range node.Cached {
+			cached[id]++
+		}
 	}
 	table := newTable(w)
 	defer table.Flush()
-	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tQUOTA\tSTORED ON")
+	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tQUOTA\tIN MEMORY\tCACHED\tSTORED ON")
 	for _, fn := range status.Functions {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", fn.Name, shortID(fn.Snapshot), megabytes(memoryOf(fn)),
-			instances[fn.Name], fn.Quota, strings.Join(fn.StoredOn, ", "))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n", fn.Name, shortID(fn.Snapshot), megabytes(memoryOf(fn)),
+			instances[fn.Name], fn.Quota, inMemory[fn.Snapshot], cached[fn.Snapshot], strings.Join(fn.StoredOn, ", "))
 	}
 }
 

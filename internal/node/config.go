@@ -64,6 +64,7 @@ type Config struct {
 	// ReserveOnly spends StandbyLimit on touched memory alone. No image is copied ahead
 	// of demand, and one that demand has brought stays until its memory is needed.
 	ReserveOnly bool
+	CacheLimit  int64 // bytes of images cached on the disk, beside the stored copies
 
 	Log   *slog.Logger
 	Hooks Hooks

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/standby"
 )
 
 // copyProbePeriod is both the gap between two searches for a copy, and the wait for one node.
@@ -31,7 +32,7 @@ func (l *loop) syncCopySearch(f *function, refused uint64) {
 	default:
 	}
 	wanted := s.unreachable || refused != s.refused || l.scaleOuts.open(f.name)
-	if f.copy >= plan.Stored || f.outlook.FleetReady > 0 {
+	if f.copy >= plan.Stored || f.disk == standby.Idle || f.outlook.FleetReady > 0 {
 		*s = copySearch{refused: refused}
 	} else if wanted && s.result == nil && time.Now().After(s.next) {
 		result, stored, id := make(chan bool, 1), f.record.Stored, f.snapshot

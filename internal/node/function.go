@@ -105,7 +105,7 @@ func (l *loop) syncPlanned() {
 		f.scheduled, f.min = calendar.At(l.clock.Now(), record.Windows, f.replicaStartTime()), f.minimum()
 		planned = append(planned, &plan.Function{
 			Name: f.name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
-			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
+			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes, FileBytes: record.Snapshot.FileBytes(),
 			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
 			Min: max(f.min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
 			EverySite: record.Spec.EverySite,

@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/standby"
 	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/runtime"
@@ -26,6 +27,10 @@ type holding struct {
 	reload    takeover.Retry // of the stored copy, while it is needed
 	readied   *image.Image   // the one that the runtime was last told of
 	inMemory  float64        // the share of the image; 0 while filling
+
+	// Of the main revision alone: what the disk has of it, and the last one that the cache had.
+	disk       standby.Holding
+	lastCached snapshot.ID
 
 	// What a chunk took when demand last brought an image from other nodes, and from the disk.
 	chunkCopy, chunkLoad time.Duration
@@ -99,6 +104,7 @@ func (l *loop) syncImages() {
 		l.paceImages(f)
 		l.dropRetired(f)
 	}
+	l.syncCache(stored)
 	l.syncPreferences()
 }
 

@@ -196,7 +196,7 @@ func (n *node) openDepot() (*depot.Depot, error) {
 	d, err := depot.Open(depot.Config{
 		Keys: keys, DiskReserve: func() int64 { return catalog.DiskReserve(n.catalogDir(), filepath.Join(n.Dir, "snapshots")) },
 		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, StandbyLimit: n.StandbyLimit, LazyLatency: n.LazyLatency,
-		Dial: n.dialer(transport.Pages), Holders: n.possibleHolders, Patch: n.patchTo,
+		CacheLimit: n.CacheLimit, Dial: n.dialer(transport.Pages), Holders: n.possibleHolders, Patch: n.patchTo,
 		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})
 	if err != nil {

@@ -18,7 +18,8 @@ import (
 func (l *loop) observe() plan.Observation {
 	l.syncImages()
 	l.clearDeleted()
-	seen := plan.Observation{StandbyBytes: l.standbyBytes(), Draining: l.drainer.reached(replacing)}
+	cache := l.depot.Cached()
+	seen := plan.Observation{StandbyBytes: l.standbyBytes(), CacheBytes: cache.Limit, Draining: l.drainer.reached(replacing)}
 	progress := l.catalog.Progress()
 	seen.Catalog = plan.CatalogVersion{Epoch: crc32.ChecksumIEEE([]byte(progress.Epoch)), Revision: progress.Changed}
 	seen.Reached, seen.Offline = progress.Reached, !progress.Following
@@ -30,7 +31,7 @@ func (l *loop) observe() plan.Observation {
 		l.syncCopySearch(f, counters.Refused)
 		local := status.Local()
 		local.Function, local.Snapshot, local.Copy, local.Arrived, local.Parents = f.name, f.snapshot.String(), f.copy, f.inMemory, f.parents
-		local.Standby = f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f))
+		local.Standby, local.Disk = f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f)), f.disk
 		local.Entered, local.FromOtherSites = counters.Entered, counters.FromOtherSites
 		local.Lost, local.Urgent = f.front.Lost(), f.takeover.Urgent(l.now())
 		f.describeInHand(&local)
@@ -53,7 +54,7 @@ func (l *loop) observe() plan.Observation {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), FreeMemory: stats.MemoryFree,
 			Cores: float64(cores.All()), IdleCPU: l.cpu.idleShare(),
-			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams,
+			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams, Disk: cache.Rate,
 		}
 		if stats.LazyUnsupported != nil {
 			seen.Heat.FreeSlots = 0

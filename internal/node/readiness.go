@@ -6,6 +6,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/readiness"
+	"github.com/forktree/forktree/internal/plan/standby"
 )
 
 // publishReadiness shows other goroutines what the node could do for each function.
@@ -19,7 +20,7 @@ func (l *loop) publishReadiness(locals []plan.Local, freeMemory int64) {
 		chunks := time.Duration(f.record.Snapshot.Chunks())
 		r := readiness.Node{
 			Ready: local.Ready, Most: local.Live + l.shared.Room.Free(), Rights: local.Rights,
-			InMemory: f.inMemory, Stored: f.copy == plan.Stored,
+			InMemory: f.inMemory, Stored: f.copy != plan.Whole && f.disk >= standby.Idle,
 			Start: local.StartTime, Copy: f.chunkCopy * chunks, Load: f.chunkLoad * chunks,
 		}
 		if local.Ceiling != nil {

@@ -65,9 +65,11 @@ func (l *loop) obeyStandby(f *function, order plan.Order) {
 	if order.Instances > 0 {
 		f.use.Demanded(l.now())
 	}
+	l.obeyCache(f, order.Cache)
 	switch fetch := order.Standby; {
 	case order.StopStandby:
 		l.depot.CancelStandby(f.snapshot)
+		l.depot.StopCaching()
 	case fetch != nil && fetch.Snapshot == f.snapshot.String() && !f.filling && f.copy != plan.Arriving && f.copy != plan.Whole:
 		l.syncPreferences()
 		if err := l.depot.FetchStandby(f.record.Snapshot, fetch.Feed); err != nil {
@@ -80,6 +82,7 @@ func (l *loop) obeyStandby(f *function, order plan.Order) {
 // stopStandby leaves the node's link and cores to a copy for demand. One of the same
 // image starts again, since the planner's parents for it are better.
 func (l *loop) stopStandby() {
+	l.depot.StopCaching()
 	for _, f := range *l.functions.Load() {
 		if f.filling {
 			l.depot.CancelStandby(f.snapshot)

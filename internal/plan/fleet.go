@@ -89,6 +89,7 @@ type Function struct {
 	Publishers []string // nodes with a stored copy of it
 	ImageBytes int64
 	WireBytes  int64
+	FileBytes  int64 // of a copy on a disk
 	Quota      int
 	Minted     int // rights in existence; above Quota after it was lowered
 	Min        int

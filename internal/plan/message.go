@@ -57,6 +57,7 @@ type Report struct {
 	Functions []NodeReport
 	// StandbyBytes is the limit on the images that planners may have it keep idle.
 	StandbyBytes int64          `cbor:",omitempty"`
+	CacheBytes   int64          `cbor:",omitempty"` // the same for its disk cache
 	Catalog      CatalogVersion `cbor:",omitzero"`
 }
 
@@ -84,6 +85,7 @@ type Local struct {
 	Copy     Copy
 	Arrived  float64         `cbor:"-"`          // the share of an Arriving copy that is here
 	Standby  standby.Holding `cbor:",omitempty"` // a copy that is Filling does not show in Copy
+	Disk     standby.Holding `cbor:",omitempty"` // Idle is a cached copy, which does not show in Copy, and Resident a stored one
 	Parents  []string        // see source.Machine.Parents; while Arriving or Filling
 	Serving  bool            // it can fork now, perhaps from an older snapshot
 	Slow     bool            // but its clones would wait for pages
@@ -145,6 +147,7 @@ type Order struct {
 
 	Worth       float32 `cbor:",omitempty"` // of this node's copy: see package standby
 	Standby     *Fetch  `cbor:",omitempty"` // a slow copy into standby memory
+	Cache       *Cache  `cbor:",omitempty"`
 	StopStandby bool    `cbor:",omitempty"` // demand needs the links
 }
 
@@ -155,6 +158,12 @@ type Fetch struct {
 	// Timed says that the node's own link and cores should set the copy's pace, and not
 	// its parents or a release's pacing. The node may then learn from the time it takes.
 	Timed bool `cbor:",omitempty"`
+}
+
+// A Cache tells a node to copy a snapshot into its disk cache, slowly.
+type Cache struct {
+	Fetch
+	Displaces []string `cbor:",omitempty"` // the functions whose cached copies may make way for it
 }
 
 // An Outlook is the lead's view of a function, passed down to every node.

@@ -37,6 +37,7 @@ type Observation struct {
 	Heat         *heat.Report // nil if it cannot be had
 	Functions    []Local
 	StandbyBytes int64 // as in Report
+	CacheBytes   int64 // as in Report
 	Draining     bool  // the node may be about to exit
 	Catalog      CatalogVersion
 	Reached      int64 // the revision up to which its catalog lacks no change

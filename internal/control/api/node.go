@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/diskcache"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
@@ -33,6 +34,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 
 		RepublishFailures: s.config.Publisher.RepublishFailures(),
 	}
+	describeCache(status, s.config.Depot.Cached())
 	for _, i := range state.Instances {
 		status.Instances = append(status.Instances, &apiv1.Instance{
 			Id: i.ID, Function: i.Function, Node: s.config.Name, Site: s.config.Site, Snapshot: i.Snapshot,
@@ -99,6 +101,16 @@ func mainSource(image depot.ImageStatus, received map[string]int64) (source stri
 		}
 	}
 	return source
+}
+
+func describeCache(status *apiv1.NodeStatusResponse, cache diskcache.Status) {
+	status.CacheBytes, status.CacheLimitBytes = cache.Bytes, cache.Limit
+	for _, id := range cache.Copies {
+		status.Cached = append(status.Cached, id.String())
+	}
+	if cache.Writing != (snapshot.ID{}) {
+		status.Caching = cache.Writing.String()
+	}
 }
 
 func describeDepot(stats depot.Stats) *apiv1.DepotStats {

@@ -44,6 +44,8 @@ func Unfinished(status *apiv1.NodeStatusResponse) string {
 	switch {
 	case slices.ContainsFunc(status.Images, func(image *apiv1.Image) bool { return !image.Whole }):
 		return status.Name + " was waiting for an image"
+	case status.Caching != "":
+		return status.Name + " was caching an image"
 	case status.ReserveMissingBytes > 0:
 		return status.Name + " was touching its reserve of memory"
 	}

@@ -129,6 +129,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 // customize makes a node a lab node. It is told nothing of traffic, events or seed.
 func (r *run) customize(spec *local.NodeSpec) {
 	settings := labnode.Settings{Policy: r.Policy.Name, Switches: r.switchesPath(spec.Name), Bug: r.Bug}
+	settings.DiskMBPerS = r.Scenario.Fleet.DiskMBPerS
 	if r.Policy.Cold {
 		settings.ColdStart = map[string]time.Duration{}
 		for _, f := range r.Scenario.Functions {

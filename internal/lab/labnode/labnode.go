@@ -32,12 +32,13 @@ const StallAtVariable = "FORKTREE_LAB_STALL_AT"
 // Each plants a rival's policy, a fault or a bug, or takes a profile. They gain a product nothing, so only a harness turns
 // them on, for the run that needs them. See journal/decisions/rivals.md, journal/measurements/faults.md and journal/decisions/checker.md.
 type Settings struct {
-	Policy    string                   `json:"policy,omitempty"`
-	ColdStart map[string]time.Duration `json:"cold_start_ns,omitempty"` // by function, for a cold policy
-	Switches  string                   `json:"switches,omitempty"`      // the file of the node's Switches
-	Profile   string                   `json:"profile,omitempty"`       // the file for a CPU profile
-	CapLink   bool                     `json:"cap_link,omitempty"`      // traffic with other nodes keeps to Switches.LinkKbit
-	Bug       Bug                      `json:"bug,omitempty"`
+	Policy     string                   `json:"policy,omitempty"`
+	ColdStart  map[string]time.Duration `json:"cold_start_ns,omitempty"` // by function, for a cold policy
+	Switches   string                   `json:"switches,omitempty"`      // the file of the node's Switches
+	Profile    string                   `json:"profile,omitempty"`       // the file for a CPU profile
+	CapLink    bool                     `json:"cap_link,omitempty"`      // traffic with other nodes keeps to Switches.LinkKbit
+	DiskMBPerS float64                  `json:"disk_mb_s,omitempty"`     // reads of cached images keep to this rate
+	Bug        Bug                      `json:"bug,omitempty"`
 }
 
 // Flag returns the settings as one argument of the command line.
@@ -74,6 +75,9 @@ func (s *Settings) Apply(config *node.Config) (err error) {
 	}
 	if s.CapLink {
 		config.Network = newCappedNetwork(&switches.LinkKbit)
+	}
+	if s.DiskMBPerS > 0 {
+		config.Hooks.Depot.WrapCacheReads = holdReads(s.DiskMBPerS * 1e6)
 	}
 	if s.Profile != "" {
 		profileOnSignal(s.Profile)

@@ -48,7 +48,7 @@ func (p Policy) NodeFlags(fleet scenario.Fleet, mode Standby) []string {
 	case mode != StandbyOn || p.Staged:
 		return append(flags, fmt.Sprint("--reserve-mb=", StandbyMB(fleet)))
 	}
-	return append(flags, fmt.Sprint("--standby-mb=", StandbyMB(fleet)))
+	return append(flags, fmt.Sprint("--standby-mb=", StandbyMB(fleet)), fmt.Sprint("--disk-cache-mb=", DiskCacheMB(fleet)))
 }
 
 // StandbyMB is a node's limit in its flag's unit, 2^20 bytes. A scenario's is 10^6.
@@ -58,3 +58,6 @@ func StandbyMB(fleet scenario.Fleet) int64 {
 	}
 	return int64(*fleet.StandbyMB) * 1e6 >> 20
 }
+
+// DiskCacheMB is the same for its disk cache.
+func DiskCacheMB(fleet scenario.Fleet) int64 { return int64(fleet.DiskCacheMB) * 1e6 >> 20 }

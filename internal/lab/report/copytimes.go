@@ -13,7 +13,8 @@ import (
 func Orders(events []LoggedEvent, zero time.Time) map[string]float64 {
 	orders := map[string]float64{}
 	for _, e := range events {
-		if _, known := orders[e.Node]; !known && e.Kind == event.Placed && e.Mode != event.ModeStandby && e.Time.After(zero) {
+		forDemand := e.Kind == event.Placed && e.Mode != event.ModeStandby && e.Mode != event.ModeCached
+		if _, known := orders[e.Node]; !known && forDemand && e.Time.After(zero) {
 			orders[e.Node] = Seconds(e.Time.Sub(zero))
 		}
 	}

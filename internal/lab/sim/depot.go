@@ -132,10 +132,15 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 	img.standby, img.pace.perSecond = standby, standbyPace*s.wireBytes/s.memoryBytes
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
-	if img.fromDisk {
+	switch {
+	case img.fromDisk:
 		img.lazy, started.Reason = len(feed.Lazy) > 0, "from the stored copy"
 		img.load()
-	} else {
+	case feed.DiskFirst && n.caches(s):
+		img.fromDisk, img.lazy, img.feed, started.Reason = true, len(feed.Lazy) > 0, feed, "from the disk cache"
+		n.diskRate = n.disk.perSecond
+		img.load()
+	default:
 		if parents := feed.Parents(); len(parents) > 0 {
 			started.Parent = parents[0]
 		}
@@ -165,6 +170,10 @@ func (img *image) progressed() {
 	}
 	img.whole, img.lastUse = true, n.now
 	img.stopFetching()
+	if img == n.caching {
+		n.wake()
+		return
+	}
 	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began}
 	most := 0.0
 	for from, bytes := range img.received {

@@ -254,7 +254,7 @@ func (n *node) stock(s *snapshot) (img *image, found bool) {
 	if img = n.image(s); img != nil && (img.whole || !n.stores(s)) {
 		return img, true
 	}
-	return nil, n.stores(s)
+	return nil, n.stores(s) || n.caches(s)
 }
 
 // end closes the parent's end.

@@ -56,6 +56,9 @@ func (w *world) beginFlow(s *stream) {
 	if s.image.standby {
 		s.uses = append(s.uses, use{&s.image.pace, 1})
 	}
+	if m := s.cacheRead(); m != nil {
+		s.uses = append(s.uses, use{&m.disk, 1})
+	}
 	if s.from != nil {
 		sending := costs.sending(snap.imageSize) / snap.wireBytes / s.from.hardware.Speed
 		s.uses[0].perByte += child.hardware.tunnelByte()

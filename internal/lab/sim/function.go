@@ -69,7 +69,8 @@ func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 	}
 	f.published, f.record = s, &plan.Function{
 		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes),
-		Quota: f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle,
+		FileBytes: int64(s.wireBytes),
+		Quota:     f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle,
 	}
 	announced := f.world.Policy.Announced(f.world.Scenario, slices.Index(f.world.functions, f))
 	f.record.Min, f.record.Staged = announced, announced

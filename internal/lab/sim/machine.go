@@ -47,7 +47,9 @@ type machine struct {
 	cores    *processor
 	ways     map[*machine]*resource // to each peer, if Hardware.PeerMbit bounds them
 	stored   []*snapshot
-	node     *node // nil while no process serves
+	cached   []*snapshot
+	disk     resource // for reading those
+	node     *node    // nil while no process serves
 	lives    int
 
 	// What the ledger says of it.
@@ -83,6 +85,7 @@ func (w *world) layOut() error {
 	siteOf := map[string]string{}
 	for i, n := range fleet.Nodes() {
 		m := &machine{name: n.Name, index: i, site: w.sites[n.SiteIndex], hardware: costs.hardwareOf(n.Name), ways: map[*machine]*resource{}}
+		m.disk.perSecond = fleet.DiskMBPerS * 1e6
 		m.mbit = cmp.Or(m.hardware.NodeMbit, fleet.NodeLinkMbit)
 		m.setRate()
 		if h := &m.hardware; h.TunnelMB > 0 {

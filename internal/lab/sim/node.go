@@ -60,6 +60,8 @@ type node struct {
 	conns   []*conn
 
 	images    []*image
+	caching   *image  // on its way into the disk cache
+	diskRate  float64 // 0 until it has loaded a cached copy
 	served    []*stream
 	slotsUsed int
 }
@@ -197,6 +199,7 @@ func (n *node) syncCatalog() {
 
 // syncImages tells each pool what it can fork from.
 func (n *node) syncImages() {
+	n.syncCache()
 	for _, d := range n.deployments {
 		var from forkSource
 		d.copy = plan.None
@@ -257,13 +260,14 @@ func (d *deployment) paceImage() {
 func (n *node) observe() plan.Observation {
 	n.syncImages()
 	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments)), StandbyBytes: n.standbyBytes(), Draining: n.phase >= replacing}
+	seen.CacheBytes = n.cacheLimit()
 	seen.Catalog.Revision, seen.Reached, seen.Offline = n.catalogRevision, n.catalogRevision, !n.reachesLedger(n.machine)
 	for i, d := range n.deployments {
 		serving := d.source.snapshot != nil
 		d.use.Observe(n.age(), len(d.instances) > 0, d.fn.record.Idle)
 		seen.Functions[i] = plan.Local{
 			Function: d.fn.Name, Snapshot: d.newest.id, Copy: d.copy,
-			Standby: d.use.Holding(n.age(), d.copy == plan.Whole, d.filling(), d.keeps()),
+			Standby: d.use.Holding(n.age(), d.copy == plan.Whole, d.filling(), d.keeps()), Disk: d.diskHolding(),
 			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Outgoing: d.remixer.Outgoing(), Live: len(d.instances),
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(), Lost: d.router.Lost(d.now),
@@ -291,7 +295,7 @@ func (n *node) observe() plan.Observation {
 		seen.Heat = &heat.Report{
 			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.freeRoom, FreeMemory: int64(free + idle),
 			Cores: n.machine.cores.count, IdleCPU: n.idleShare(),
-			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(),
+			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(), Disk: n.diskRate,
 		}
 	}
 	return seen

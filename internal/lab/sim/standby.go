@@ -38,6 +38,10 @@ func (d *deployment) obeyStandby(order plan.Order) {
 	if order.Instances > 0 {
 		d.use.Demanded(d.age())
 	}
+	d.obeyCache(order.Cache)
+	if order.StopStandby {
+		d.stopCaching()
+	}
 	switch fetch := order.Standby; {
 	case order.StopStandby && d.filling():
 		d.image(d.newest).discard()
@@ -50,6 +54,7 @@ func (d *deployment) obeyStandby(order plan.Order) {
 }
 
 func (n *node) stopStandby() {
+	n.stopCaching()
 	for _, d := range n.deployments {
 		if d.filling() {
 			d.image(d.newest).discard()

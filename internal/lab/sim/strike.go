@@ -120,6 +120,9 @@ func (n *node) hitNode(e scenario.Event) (mend func()) {
 	}
 	n.kill()
 	return func() {
+		if e.DamagesDisk() {
+			n.cached = nil
+		}
 		if e.DamagesDisk() && len(n.stored) > 0 {
 			n.stored = nil
 			for _, f := range n.functions {

@@ -94,7 +94,7 @@ func (img *image) renewForecast() {
 	}
 	b, n, s := img.believe(), img.node, img.snapshot
 	a := workset.Arrival{
-		Outside: b.outside, Fault: img.faultTime, Eager: img.feed.Eager || img.fromDisk, Elapsed: n.now - img.began,
+		Outside: b.outside, Fault: img.faultTime, Eager: img.feed.Eager || img.fromDisk && n.stores(s), Elapsed: n.now - img.began,
 		Chunks: s.runs, Missing: s.runs - img.count, SetChunks: b.workingSet.Count(),
 	}
 	for i, w := range b.workingSet {

@@ -1,5 +1,5 @@
 // Package depot is everything that a node holds of snapshots: images in memory,
-// stored copies on disk, and the links that bring chunks in and pass them on.
+// stored and cached copies on disk, and the links that bring chunks in and pass them on.
 // The node says what to fetch and from whom. The depot sees it through, whatever
 // happens to the parents, or says that the image is lost.
 package depot
@@ -7,11 +7,13 @@ package depot
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/memory/diskcache"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/link"
 	"github.com/forktree/forktree/internal/memory/reserve"
@@ -41,10 +43,11 @@ var (
 // goroutines with no lock held, and must not block, except for Dial.
 type Config struct {
 	Node         string
-	Dir          string        // the node's data folder; stored copies go in Dir/snapshots
+	Dir          string        // the node's data folder; stored copies go in Dir/snapshots, and cached ones in Dir/cache
 	Slots        int           // lazy links, at both ends together; 0 means DefaultSlots
 	MemoryLimit  int64         // bytes of images and reserved memory; 0 means no limit
 	StandbyLimit int64         // bytes of images that are not in use, their payloads and the blank
+	CacheLimit   int64         // bytes of cached copies on the disk
 	LazyLatency  time.Duration // modelled extra latency of each fetch on a lazy link
 
 	// DiskReserve, if set, returns the bytes that stored copies must leave free on their disk.
@@ -77,6 +80,8 @@ type Hooks struct {
 	SlotsTaken func() bool        // while true, every free slot counts as taken
 	AtStep     func(label string) // after each of snapshot's Step labels
 
+	WrapCacheReads func(io.ReaderAt) io.ReaderAt // see diskcache.Config
+
 	// HoldStream may delay each bulk stream: see link.Server.Hold. A node that has
 	// it expects the same of its own parents, and is patient with them.
 	HoldStream func(ctx context.Context, child string, whole <-chan struct{}) (release func())
@@ -86,6 +91,7 @@ type Hooks struct {
 type Depot struct {
 	config  Config
 	store   *snapshot.Store
+	cache   *diskcache.Cache
 	slots   *link.Slots
 	server  *link.Server
 	client  *link.Client
@@ -138,6 +144,7 @@ func Open(config Config) (*Depot, error) {
 	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.HoldStream, Client: d.client}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	d.reserve = reserve.New(d.ctx, config.Log)
+	d.openCache()
 	if err := d.openStore(); err != nil {
 		d.cancel(err)
 		return nil, err
@@ -180,7 +187,7 @@ func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
 		d.mu.Unlock()
 	}
 	if c == nil {
-		return d.findDamaged(id)
+		return d.findCached(id)
 	}
 	file, err := d.openCopy(c)
 	if err != nil {

@@ -76,7 +76,7 @@ func (d *Depot) fetch(o order) (changed bool, err error) {
 		return false, err
 	}
 	id := o.manifest.ID()
-	if d.config.Patch != nil {
+	if d.config.Patch != nil && !d.cache.Has(id) {
 		o.patch, o.patchHolders = d.config.Patch(id)
 	}
 	var evicted []eviction
@@ -182,6 +182,8 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	started := event.Event{Kind: event.FetchStarted, Snapshot: img.ID().String(), Mode: mode(len(feed.Lazy) > 0)}
 	if stored != nil {
 		started.Reason = "from the stored copy"
+	} else if feed.DiskFirst {
+		started.Reason = "from the disk cache"
 	} else if parents := feed.Parents(); len(parents) > 0 {
 		started.Parent = parents[0]
 	}
@@ -211,7 +213,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 		}
 	}
 	if err != nil && ctx.Err() == nil && img.Err() == nil {
-		err = d.download(ctx, e)
+		err = d.loadOrDownload(ctx, e, feed)
 	}
 	if err != nil {
 		d.lose(e, err, ctx.Err() != nil)

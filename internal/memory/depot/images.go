@@ -30,11 +30,12 @@ type entry struct {
 	plain    bool        // its compressed payloads were given up
 	retired  bool        // it is out of the map, and lost
 
-	stop     context.CancelFunc // ends the filling
-	filling  bool
-	fetch    *link.Fetch // while it fills from other nodes
-	fromDisk bool
-	status   link.Status
+	stop      context.CancelFunc // ends the filling
+	filling   bool
+	fetch     *link.Fetch // while it fills from other nodes
+	fromDisk  bool
+	fromCache bool // and there from a cached copy, not a stored one
+	status    link.Status
 
 	began  time.Time     // to fill; it never changes
 	ahead  bool          // it became whole as a standby copy

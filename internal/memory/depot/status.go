@@ -26,7 +26,7 @@ type ImageStatus struct {
 	Whole       bool
 	Lazy        bool // a lazy link was granted, or asked for while the stored copy loads; it stays set
 	LazyPending bool // the answer to a first request for a lazy link is still out
-	FromDisk    bool // it is or was loaded from the node's own stored copy
+	FromDisk    bool // it is or was loaded from the node's own stored or cached copy
 	Idle        bool // it could be evicted
 	Standby     bool // it is arriving, and nobody has demanded it
 	Preload     bool // the same, but by Preload
@@ -82,7 +82,7 @@ func (e *entry) arrival(s ImageStatus) workset.Arrival {
 	a := workset.Arrival{
 		Inside: float64(reads.Inside), Outside: float64(reads.Outside), Elapsed: time.Since(e.began),
 		Chunks: s.Total, Missing: s.Total - s.Have, SetChunks: inSet, SetMissing: set.Count() - s.Have,
-		Eager: e.feed.Eager || e.fromDisk, // a node loads its stored copy when it has no other way to serve
+		Eager: e.feed.Eager || e.fromDisk && !e.fromCache, // a node loads its stored copy when it has no other way to serve
 	}
 	if e.fetch != nil {
 		a.Fault = e.fetch.FaultTime()

@@ -179,7 +179,7 @@ func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []strin
 }
 
 // copyImage writes the chunks that an image has, verifying each once more.
-func copyImage(ctx context.Context, w *snapshot.Writer, img *image.Image) error {
+func copyImage(ctx context.Context, w link.Sink, img *image.Image) error {
 	chunks := img.Arrivals()
 	defer chunks.Close()
 	var sealed []byte
@@ -191,7 +191,11 @@ func copyImage(ctx context.Context, w *snapshot.Writer, img *image.Image) error 
 		if err != nil {
 			break // the image is gone; the holders have the rest
 		}
-		if err := w.Put(sealed); err != nil && !errors.Is(err, snapshot.ErrBadChunk) {
+		c, err := img.Manifest().Open(sealed)
+		if err != nil {
+			continue // the holders have a sound one
+		}
+		if err := w.Add(c); err != nil {
 			return err
 		}
 	}
@@ -215,6 +219,9 @@ func (d *Depot) write(ctx context.Context, m snapshot.Manifest, dispensable func
 		return context.Cause(ctx)
 	}
 	w, err := d.store.Create(m)
+	if errors.Is(err, snapshot.ErrDiskFull) && d.cache.Clear() {
+		w, err = d.store.Create(m)
+	}
 	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && !d.isLocked(id) &&
 		(dispensable == nil || dispensable(ctx)) && ctx.Err() == nil && d.store.Remove(id) == nil {
 		w, err = d.store.Create(m) // a corrupt copy may have been in the way

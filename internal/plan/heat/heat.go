@@ -23,6 +23,8 @@ type Report struct {
 	// These come from its Meter, and are 0 until measured.
 	Link    float64 `cbor:",omitempty"` // bytes a second
 	CopyCPU float64 `cbor:",omitempty"` // core-seconds for each byte of a copy
+
+	Disk float64 `cbor:",omitempty"` // bytes a second that its disk cache gave at the last load, or 0
 }
 
 // Typical returns the median of each figure that sets a copy's speed.
@@ -64,6 +66,7 @@ type Candidate struct {
 	Report Report
 	Room   int  // instances that it would add
 	Full   bool // the image would not fit in its memory
+	Cached bool // the image is in its disk cache
 	// OtherCopies are running or ordered there, and would share its link and cores.
 	OtherCopies int
 	// Remaining is the node's own estimate for a copy that is running, or 0.
@@ -78,14 +81,31 @@ type Prediction struct {
 	Never  bool          // it would refuse the image
 	// The copy takes the longest of these three.
 	Link, CPU, Sources time.Duration
+	// FromDisk says that its disk cache is quicker than any parent. Link is then the disk's time.
+	FromDisk bool
 
 	// In instance-seconds: the core time that the copy takes, and the shortage that it ends.
 	Costs, Saves float64
 }
 
 // Predict is the product's model. Link, cores and parents work at the same time, so
-// the slowest of them sets the pace.
+// the slowest of them sets the pace. A node with a cached copy has two ways, and takes the quicker.
 func Predict(c Candidate, job Job) Prediction {
+	remote := predictCopy(c, job)
+	if !c.Cached {
+		return remote
+	}
+	c.Report.Link, c.Report.CopyCPU = cmp.Or(c.Report.Disk, tuning.DefaultDisk), tuning.LoadCPU
+	job.Connect, job.Sources = min(job.Connect, tuning.SitePeriod), 0
+	local := predictCopy(c, job)
+	local.FromDisk = true
+	if local.Serves <= remote.Serves {
+		return local
+	}
+	return remote
+}
+
+func predictCopy(c Candidate, job Job) Prediction {
 	bytes, sharing := float64(job.Bytes), float64(1+c.OtherCopies)
 	p := Prediction{
 		Node: c.Node, Room: c.Room, Sources: job.Sources, Never: c.Full,

@@ -64,7 +64,8 @@ type Output struct {
 // Step turns what the node sees into its report.
 func (p *Planner) Step(v plan.View, seen plan.Observation) Output {
 	now := v.Now
-	report := &plan.Report{StandbyBytes: seen.StandbyBytes, Functions: make([]plan.NodeReport, len(seen.Functions))}
+	report := &plan.Report{StandbyBytes: seen.StandbyBytes, CacheBytes: seen.CacheBytes}
+	report.Functions = make([]plan.NodeReport, len(seen.Functions))
 	busy := false
 	for i, local := range seen.Functions {
 		f := p.state(local.Function)
@@ -147,7 +148,8 @@ func (p *Planner) nextPeers(v plan.View) (peers []string) {
 // Hear takes an order from the site's planner, and reports whether it will change anything.
 func (p *Planner) Hear(v plan.View, order plan.Order) (changes bool) {
 	f := p.state(order.Function)
-	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Follow != nil && (f.order.Follow == nil || !order.Follow.Feed.SameParents(f.order.Follow.Feed)) || order.Standby != nil
+	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Follow != nil && (f.order.Follow == nil || !order.Follow.Feed.SameParents(f.order.Follow.Feed)) ||
+		order.Standby != nil || order.Cache != nil
 	p.keeperOf(v, order.Function).hear(v.Now, order.Keep)
 	if order.Fetch != nil {
 		f.timed = order.Fetch.Timed

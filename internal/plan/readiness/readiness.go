@@ -42,7 +42,7 @@ type Node struct {
 	// Of the main revision's image. A standby copy is in memory only once it is
 	// whole, since demand would start it again.
 	InMemory float64 `json:"in_memory,omitempty"` // from 0 to 1
-	Stored   bool    `json:"stored,omitempty"`
+	Stored   bool    `json:"stored,omitempty"`    // or cached
 
 	// What it last measured, or 0: a local fork, a copy for demand from other nodes,
 	// and a load from its own disk.

@@ -24,7 +24,7 @@ func forecastCopies(nodes int) int { return max(1, (nodes+1)/3) }
 func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) []joiner {
 	c := &choice{
 		survey: s, supply: supply, holders: len(s.where((*surveyed).equipped)),
-		running: s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.lagging(n)) }),
+		running: s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.lagging(n) && !s.loads(n)) }),
 		// A node with a stored copy loads that when it is asked for an instance.
 		free: s.predictAll(s.where(func(n *surveyed) bool { return n.eligible() && n.Copy != plan.Stored })),
 	}
@@ -69,7 +69,7 @@ func (c *choice) join(ranked []heat.Prediction, why string) {
 	p, n := ranked[0], c.member(ranked[0].Node)
 	c.joiners = append(c.joiners, joiner{n, why, c.slow(p), c.ratings(ranked)})
 	c.free = slices.DeleteFunc(c.free, func(other heat.Prediction) bool { return other.Node == p.Node })
-	c.running += btoi(n.Serving || !c.slow(p))
+	c.running += btoi(n.Serving || !c.slow(p) && !p.FromDisk)
 	if !n.Serving {
 		c.placed[n.Name] = placement{c.fn.Snapshot, c.Now, p.Serves}
 		c.supply.Add(p)
@@ -80,8 +80,11 @@ func (c *choice) join(ranked []heat.Prediction, why string) {
 // meet adds the node that saves the most, for as long as one is worth a copy and fewer
 // than atOnce are running.
 func (c *choice) meet(instances float64, why string, atOnce int) {
-	for c.running < atOnce {
+	for {
 		worthwhile := c.supply.Worthwhile(c.free, instances)
+		if c.running >= atOnce { // a load from a node's own disk slows no copy
+			worthwhile = slices.DeleteFunc(worthwhile, func(p heat.Prediction) bool { return !p.FromDisk })
+		}
 		if len(worthwhile) == 0 {
 			return
 		}
@@ -115,7 +118,7 @@ func (s *survey) leastHolders(importing bool) (int, string) {
 		return s.fullMinimumHolders(), "the minimum fills the quota, so its instances cannot move later"
 	case s.needsSecondHolder():
 		return 2, "one node would run the whole quota, and stop the function by dying"
-	case importing && s.fn.EverySite:
+	case (importing || s.onlyCached()) && s.fn.EverySite:
 		return 1, "the manifest asks for a copy in every site"
 	case importing && !s.onlyPinned():
 		return 1, "the site has requests and no copy"

@@ -24,8 +24,9 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 		why := &event.Why{Planner: s.Self, Need: j.need, Candidates: j.ratings}
 		var mode plan.Mode
 		feed.Lazy, mode = s.lazyParents(j.surveyed, holders, feed, links)
-		feed.Eager, why.Mode = mode.Eager, mode.Why
-		j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed, Timed: len(holders) > 0 && !j.Serving && s.job.Sources <= s.copyTime}
+		feed.Eager, feed.Remote, why.Mode = mode.Eager, s.hold.Mode != "", mode.Why
+		timed := len(holders) > 0 && !j.Serving && !j.cached() && s.job.Sources <= s.copyTime
+		j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed, Timed: timed}
 		s.ordered[j.Name] = &ordered{j.pending, s.Now}
 		s.logPlacement(j.Name, event.ModeFull, feed, why)
 	}

@@ -79,11 +79,14 @@ func (s *survey) spreadImage() {
 		s.forwardsSince = s.Now
 	}
 	sources := s.where(func(n *surveyed) bool { return n.complete() || n.receiving() })
+	if len(sources) == 0 {
+		sources = s.where((*surveyed).cached)
+	}
 	supply := s.supply()
 	s.pruneGroups()
 	s.updateFeeds()
 	if importing := len(sources) == 0; !importing || s.plan.Snapshot == s.fn.Snapshot && len(s.plan.Import) > 0 {
-		if joiners := s.chooseJoiners(supply, importing); len(joiners) > 0 {
+		if joiners := s.orderLoads(s.chooseJoiners(supply, importing)); len(joiners) > 0 {
 			s.attach(joiners, sources)
 		}
 	}

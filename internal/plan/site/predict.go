@@ -66,7 +66,7 @@ func (s *survey) importRoundTrip() time.Duration {
 }
 
 func (s *survey) predict(n *surveyed) heat.Prediction {
-	c := heat.Candidate{Node: n.Name, Report: n.Heat, Room: s.counted(n)}
+	c := heat.Candidate{Node: n.Name, Report: n.Heat, Room: s.counted(n), Cached: s.mayLoad(n)}
 	if n.receiving() {
 		c.Remaining = n.Remaining
 	} else if s.Now-n.HeatAt < tuning.OrderLasts { // an older report may be wrong, and asking costs little
@@ -147,8 +147,12 @@ func (s *survey) byFaultTime(holders []*surveyed, links map[string]int) []*surve
 // ratings puts the first few predictions in terms for people.
 func (s *survey) ratings(ranked []heat.Prediction) (ratings []event.Rating) {
 	for _, p := range ranked[:min(tuning.Few, len(ranked))] {
+		way := "seconds on its link"
+		if p.FromDisk {
+			way = "seconds on its disk"
+		}
 		ratings = append(ratings, event.Rating{Node: p.Node, Score: math.Round(p.Saves / s.service.Seconds()), Terms: []event.Term{
-			{Name: "seconds on its link", Value: p.Link.Seconds()},
+			{Name: way, Value: p.Link.Seconds()},
 			{Name: "seconds on its cores", Value: p.CPU.Seconds()},
 			{Name: "seconds at its parents", Value: p.Sources.Seconds()},
 			{Name: "seconds until it serves", Value: p.Serves.Seconds()},

@@ -18,10 +18,11 @@ import (
 // A Planner remembers a site's plans between steps. Tell it of each report with
 // HearReport and of the lead's plans with HearPlan, and call Step at every period.
 type Planner struct {
-	policy    plan.Policy
-	random    *rand.Rand
-	states    map[string]*function
-	standbyAt time.Duration // when standby copies may next be ordered
+	policy     plan.Policy
+	random     *rand.Rand
+	states     map[string]*function
+	standbyAt  time.Duration // when standby copies may next be ordered
+	exchangeAt time.Duration // and when cached ones may make way for others
 }
 
 // New takes the last orders that this node had from an earlier planner. It carries

@@ -1,6 +1,8 @@
 package site
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,114 +13,230 @@ import (
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
-// A standby copy is apart from all other planning: its node reports no copy until it
-// is whole. It is slow, so it comes only from nodes that have the whole image, and
-// nothing else ever waits behind it.
+// A standby copy goes into a node's idle memory or its disk cache. It is apart from all other planning: its node reports
+// no copy until it is whole. It is slow, so it comes only from nodes that have the whole image, and nothing else ever
+// waits behind it.
+
+// A tier is where a node keeps images.
+type tier int
+
+const (
+	memory tier = iota
+	disk
+	tiers
+)
+
+func (n *surveyed) holding(t tier) standby.Holding {
+	if t == disk {
+		return n.Disk
+	}
+	return n.Standby
+}
 
 // standbyState is what a planner remembers of a function's standby copies.
 type standbyState struct {
 	snapshot    string
 	peak        standby.Peak
-	ordered     map[string]*ordered // those that their nodes have not confirmed
+	copies      map[destination]*standbyCopy // those that it has ordered, until they end
 	wantsImport bool
+}
+
+type destination struct {
+	node string
+	tier tier
+}
+
+type standbyCopy struct {
+	plan.Cache
+	parent    string // empty if the node has the image in its other tier
+	at        time.Duration
+	confirmed bool
 }
 
 // planStandby adds to the orders that the surveys have made.
 func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
-	now, live := p.Now, p.Nodes
-	moving := false
-	for _, s := range all {
-		moving = moving || s.plan.Expecting || slices.ContainsFunc(s.members, (*surveyed).receiving)
-		if moving || s.entry.Surging() || s.standby.snapshot != s.fn.Snapshot {
-			s.standby.snapshot, p.standbyAt = s.fn.Snapshot, now+tuning.StandbyCalm
-		}
-	}
+	moving := p.noteUnrest(all)
 	surveys := slices.DeleteFunc(slices.Clone(all), func(s *survey) bool { return plan.FunctionOf(s.fn.Name) != s.fn.Name })
-	site, filling := p.standbySite(now, surveys, live, moving)
-	worths := site.Worths()
-	if now >= p.standbyAt {
-		p.standbyAt = now + tuning.IdlePeriod
-		for _, s := range surveys {
-			s.standby.wantsImport = false
-		}
-		site.Improve(func(c standby.Copy) bool {
-			started := filling < backgroundCopies(len(live)) && surveys[c.Function].orderStandby(live[c.Node].Name)
-			filling += btoi(started)
-			return started
-		})
+	for _, s := range surveys {
+		s.followStandbyCopies(moving)
+	}
+	sites := p.standbySites(surveys)
+	worths := sites[memory].Worths()
+	if p.Now >= p.standbyAt {
+		p.standbyAt = p.Now + tuning.IdlePeriod
+		p.improveStandby(surveys, sites)
 	}
 	for f, s := range surveys {
 		for _, n := range s.members {
 			functions := orders[n.index]
 			order := &functions[slices.IndexFunc(functions, func(o plan.Order) bool { return o.Function == s.fn.Name })]
-			order.Worth, order.StopStandby = float32(worths[n.index][f]), moving && n.Standby == standby.Filling
-			if o := s.standby.ordered[n.Name]; o != nil {
-				order.Standby = o.fetch
+			order.Worth = float32(worths[n.index][f])
+			order.StopStandby = moving && (n.Standby == standby.Filling || n.Disk == standby.Filling)
+			if c := s.standby.copies[destination{n.Name, memory}]; c != nil && !c.confirmed {
+				order.Standby = &c.Fetch
+			}
+			if c := s.standby.copies[destination{n.Name, disk}]; c != nil && !c.confirmed {
+				order.Cache = &c.Cache
 			}
 		}
 	}
 }
 
-// standbySite describes the site, and counts the standby copies that are under way.
-func (p *step) standbySite(now time.Duration, surveys []*survey, live []*Node, moving bool) (site standby.Site, filling int) {
-	site.Nodes = make([]standby.Node, len(live))
-	for i, n := range live {
-		holds := slices.Repeat([]standby.Holding{standby.Declines}, len(surveys))
-		site.Nodes[i] = standby.Node{Limit: n.Report.StandbyBytes, Room: n.Heat.Room, Holds: holds}
+// noteUnrest puts standby copies off, and reports whether images are moving for demand.
+func (p *step) noteUnrest(all []*survey) (moving bool) {
+	for _, s := range all {
+		moving = moving || s.plan.Expecting || slices.ContainsFunc(s.members, (*surveyed).receiving)
+		if moving || s.entry.Surging() || s.standby.snapshot != s.fn.Snapshot {
+			s.standby.snapshot, p.standbyAt = s.fn.Snapshot, p.Now+tuning.StandbyCalm
+		}
+		if s.entry.Surging() {
+			p.exchangeAt = p.Now + tuning.CacheCalm
+		}
+	}
+	return moving
+}
+
+// followStandbyCopies forgets those that have ended, and the orders that have lapsed.
+func (s *survey) followStandbyCopies(moving bool) {
+	maps.DeleteFunc(s.standby.copies, func(to destination, c *standbyCopy) bool {
+		n := s.member(to.node)
+		if n == nil || moving || c.Snapshot != s.fn.Snapshot {
+			return true
+		}
+		if n.holding(to.tier) == standby.Filling {
+			c.confirmed = true
+			return false
+		}
+		return c.confirmed || n.holding(to.tier) != standby.Lacks || s.Now > c.at+2*tuning.OrderLasts
+	})
+}
+
+// fills says that the image is on its way into one of a node's tiers, or has been ordered there.
+func (s *survey) fills(n *surveyed, t tier) bool {
+	return n.holding(t) == standby.Filling || s.standby.copies[destination{n.Name, t}] != nil
+}
+
+// planned is what the planner takes a node to hold.
+func (s *survey) planned(n *surveyed, t tier) standby.Holding {
+	switch {
+	case s.fills(n, t):
+		return standby.Filling
+	case !n.current, n.holding(t) == standby.Lacks && !s.mayTake(n, t):
+		return standby.Declines
+	}
+	return n.holding(t)
+}
+
+func (s *survey) mayTake(n *surveyed, t tier) bool {
+	if t == disk {
+		return !s.fills(n, memory) && !n.receiving() && (n.Ceiling == nil || *n.Ceiling > 0)
+	}
+	return !s.fills(n, disk) && n.eligible() && n.Heat.FreeMemory >= s.fn.ImageBytes
+}
+
+// standbySites describes each tier of the site. Each sees what is done to the other's Holds.
+func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
+	sites[disk].Disk, sites[disk].Settled = true, p.Now < p.exchangeAt
+	for _, n := range p.Nodes {
+		inMemory := slices.Repeat([]standby.Holding{standby.Declines}, len(surveys))
+		onDisk, room := slices.Clone(inMemory), n.Heat.Room
+		sites[memory].Nodes = append(sites[memory].Nodes, standby.Node{Limit: n.Report.StandbyBytes, Room: room, Holds: inMemory, Other: onDisk})
+		sites[disk].Nodes = append(sites[disk].Nodes, standby.Node{Limit: n.Report.CacheBytes, Room: room, Holds: onDisk, Other: inMemory})
 	}
 	share := float64(len(p.Fleet.Nodes(p.Site))) / float64(p.Fleet.Size())
 	for f, s := range surveys {
-		demand := standby.Demand(s.fn.Quota, s.fn.Scheduled, share, s.standby.peak.Update(now, s.want))
-		site.Functions = append(site.Functions, standby.Function{Bytes: s.fn.ImageBytes, Demand: demand, Quota: s.fn.Quota})
-		for name, o := range s.standby.ordered {
-			if moving || now > o.at+2*tuning.OrderLasts || o.fetch.Snapshot != s.fn.Snapshot {
-				delete(s.standby.ordered, name)
+		demand := standby.Demand(s.fn.Quota, s.fn.Scheduled, share, s.standby.peak.Update(p.Now, s.want))
+		bytes := [tiers]int64{memory: s.fn.ImageBytes, disk: s.fn.FileBytes}
+		for t := range tiers {
+			sites[t].Functions = append(sites[t].Functions, standby.Function{Bytes: bytes[t], Demand: demand, Quota: s.fn.Quota})
+			for _, n := range s.members {
+				sites[t].Nodes[n.index].Holds[f] = s.planned(n, t)
 			}
-		}
-		for _, n := range s.members {
-			holding := n.Standby
-			if holding != standby.Lacks {
-				delete(s.standby.ordered, n.Name)
-			}
-			switch {
-			case s.standby.ordered[n.Name] != nil:
-				holding = standby.Filling
-			case !n.current, holding == standby.Lacks && (!n.eligible() || n.Heat.FreeMemory < s.fn.ImageBytes):
-				holding = standby.Declines
-			}
-			site.Nodes[n.index].Holds[f], filling = holding, filling+btoi(holding == standby.Filling)
 		}
 	}
-	return site, filling
+	return sites
 }
 
-// orderStandby reports false if no parent is free to send the image.
-func (s *survey) orderStandby(node string) bool {
-	children := map[string]int{}
-	for _, n := range s.members {
-		if o := s.standby.ordered[n.Name]; o != nil {
-			children[o.fetch.Feed.Stripes[0][0]]++
-		} else if n.Standby == standby.Filling && len(n.Parents) > 0 {
-			children[n.Parents[0]]++
+// improveStandby orders the copies that can start now. Memory comes first, and never waits for a copy to a disk.
+func (p *step) improveStandby(surveys []*survey, sites [tiers]standby.Site) {
+	for _, s := range surveys {
+		s.standby.wantsImport = false
+	}
+	noticed := 0 // copies to nodes that have little to spare
+	for t := range tiers {
+		for i, n := range sites[t].Nodes {
+			noticed += btoi(slices.Contains(n.Holds, standby.Filling) && !p.Nodes[i].hasSpare())
 		}
+		sites[t].Improve(func(c standby.Copy) bool {
+			s, node := surveys[c.Function], p.Nodes[c.Node]
+			if !node.hasSpare() && noticed >= backgroundCopies(len(p.Nodes)) {
+				return false
+			}
+			ordered := s.orderStandby(s.member(node.Name), t)
+			if ordered == nil {
+				return false
+			}
+			noticed += btoi(!node.hasSpare())
+			for _, f := range c.Displaces {
+				ordered.Displaces = append(ordered.Displaces, surveys[f].fn.Name)
+			}
+			if other := sites[t].Nodes[c.Node].Other; other[c.Function] == standby.Lacks {
+				other[c.Function] = standby.Declines // it will take the image from this copy
+			}
+			return true
+		})
 	}
-	parents := s.best(tuning.Few, (*surveyed).complete, func(n *surveyed) int { return 2*children[n.Name] + btoi(n.Ready > 0) })
-	if len(parents) == 0 && !s.fillsStandby() {
-		s.standby.wantsImport, parents = true, s.plan.StandbyImport
-	}
-	if len(parents) == 0 || children[parents[0]] >= tuning.StandbyChildren {
-		return false
-	}
-	lineage := plan.Distinct(slices.Concat(parents, s.fn.Publishers), node)
-	feed := source.Feed{Stripes: slices.Repeat([][]string{lineage}, tuning.StandbyStripes)}
-	if s.standby.ordered == nil {
-		s.standby.ordered = map[string]*ordered{}
-	}
-	s.standby.ordered[node] = &ordered{&plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed}, s.Now}
-	s.logPlacement(node, event.ModeStandby, feed, &event.Why{Planner: s.Self, Need: "the node's standby memory should hold the image", Mode: "nothing waits for it"})
-	return true
 }
+
+func (n *Node) hasSpare() bool {
+	return n.Heat.IdleCPU >= tuning.SpareCPU && n.Heat.Link >= tuning.SpareLink
+}
+
+// orderStandby returns nil if no parent is free to send the image.
+func (s *survey) orderStandby(n *surveyed, t tier) *standbyCopy {
+	c := &standbyCopy{at: s.Now}
+	children := map[string]int{}
+	for to, other := range s.standby.copies {
+		children[other.parent] += btoi(to.tier <= t)
+	}
+	parents := s.wholeHolders(n, children)
+	if !n.complete() && !n.cached() {
+		if len(parents) == 0 && !s.fillsStandby() {
+			s.standby.wantsImport, parents = true, s.plan.StandbyImport
+		}
+		if len(parents) == 0 || children[parents[0]] >= tuning.StandbyChildren {
+			return nil
+		}
+		c.parent = parents[0]
+	}
+	c.Fetch = plan.Fetch{Snapshot: s.fn.Snapshot, Feed: s.feedFrom(parents, n)}
+	if s.standby.copies == nil {
+		s.standby.copies = map[destination]*standbyCopy{}
+	}
+	s.standby.copies[destination{n.Name, t}] = c
+	mode, need := event.ModeStandby, "the node's standby memory should hold the image"
+	if t == disk {
+		mode, need = event.ModeCached, "the node's disk cache should hold the image"
+	}
+	s.logPlacement(n.Name, mode, onlyFrom(cmp.Or(c.parent, n.Name)), &event.Why{Planner: s.Self, Need: need, Mode: "nothing waits for it"})
+	return c
+}
+
+// wholeHolders names the best few of the site's other nodes that could send all of the image, given the children that they have.
+func (s *survey) wholeHolders(to *surveyed, children map[string]int) []string {
+	holds := func(n *surveyed) bool { return n != to && (n.complete() || n.cached()) }
+	return s.best(tuning.Few, holds, func(n *surveyed) int { return 3*children[n.Name] + btoi(n.Ready > 0) + btoi(!n.complete()) })
+}
+
+// feedFrom returns a feed for a node that has no peers.
+func (s *survey) feedFrom(parents []string, n *surveyed) source.Feed {
+	lineage := plan.Distinct(slices.Concat(parents, s.fn.Publishers), n.Name)
+	return source.Feed{Stripes: slices.Repeat([][]string{lineage}, tuning.StandbyStripes), DiskFirst: n.cached()}
+}
+
+// onlyFrom stands for a feed in the log, without the sources that are there only in case.
+func onlyFrom(node string) source.Feed { return source.Feed{Stripes: [][]string{{node}}} }
 
 func (s *survey) fillsStandby() bool {
-	return len(s.standby.ordered) > 0 || slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Standby == standby.Filling })
+	return slices.ContainsFunc(s.members, func(n *surveyed) bool { return s.fills(n, memory) || s.fills(n, disk) })
 }

@@ -274,6 +274,9 @@ func (s *survey) summary() plan.SiteSummary {
 		return (1 + streams[n.Name]) * int(s.policy.SendTime(n.Heat, s.job, !n.complete()).Milliseconds())
 	}
 	sum.Holders = s.best(tuning.Few, (*surveyed).complete, idlest)
+	if len(sum.Holders) == 0 {
+		sum.Holders = s.best(tuning.Few, (*surveyed).cached, idlest)
+	}
 	arriving := func(n *surveyed) bool { return n.receiving() && !n.complete() }
 	if sum.Arriving = s.best(tuning.Stripes, func(n *surveyed) bool { return arriving(n) && !s.lagging(n) }, idlest); len(sum.Arriving) == 0 {
 		sum.Arriving = s.best(tuning.Few, arriving, idlest)

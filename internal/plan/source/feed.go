@@ -30,6 +30,10 @@ type Feed struct {
 	Lazy []string
 	// Eager starts lazy clones however slow the link turns out to be.
 	Eager bool `cbor:",omitempty"`
+
+	// A node that has the snapshot in its disk cache reads that and asks its parents at the same time. With DiskFirst it
+	// asks them only once the disk falls behind. With Remote it reads the disk only once they have all failed.
+	DiskFirst, Remote bool `cbor:",omitempty"`
 }
 
 // SameParents reports whether two feeds differ at most in their lazy links.

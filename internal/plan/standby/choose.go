@@ -1,9 +1,12 @@
-// Package standby decides which images a site keeps in its nodes' idle memory. It
+// Package standby decides which images a site keeps in its nodes' idle memory, and which in their disk caches. It
 // knows nothing of a spike before it comes.
 //
 // A site's first copy of an image is worth more than any second copy, since the
 // site can feed itself from it. Beyond that, the k-th copy is worth the function's
 // demand divided by k, for each byte. So copies come to be in proportion to demand.
+//
+// Memory is planned first. A cached copy is then worth most on a node that lacks the image in memory, so that between
+// the two tiers as many nodes as possible can start each function without the network.
 package standby
 
 import (
@@ -11,12 +14,15 @@ import (
 	"slices"
 )
 
-// DefaultMB is a node's standby memory unless it is told otherwise.
-const DefaultMB = 2048
+// DefaultMB is a node's standby memory unless it is told otherwise, and DefaultCacheMB its disk cache.
+const DefaultMB, DefaultCacheMB = 2048, 8192
 
 const (
 	// firstCopy and surplusCopy scale a copy's worth, by more than demands differ.
 	firstCopy, surplusCopy = 1e12, 1e-12
+	// Demand can take any image out of memory, and a restart takes all. So a site's first copy on a disk is worth
+	// firstOnDisk however many are in memory, and each further one backup of what it would be worth alone.
+	firstOnDisk, backup = 1e6, 0.25
 	// margin is how much more a copy must be worth than one that it displaces, so
 	// that a small change in demand moves nothing.
 	margin = 1.25
@@ -36,43 +42,66 @@ func Demand(quota, scheduled int, share, peak float64) float64 {
 	return (float64(quota)+2*float64(scheduled))*share + peak
 }
 
-// A Holding is what a node has of an image.
+// A Holding is what a node has of an image in one tier.
 type Holding uint8
 
 const (
 	Lacks    Holding = iota
 	Declines         // lacks it, and cannot take it now
-	Filling          // it is on its way into standby memory
-	Idle             // it is in standby memory
-	Resident         // it is in steady use, and so outside the limit
+	Filling          // it is on its way
+	Idle             // it is there, and counts against the limit
+	Resident         // it is outside the limit: in memory for steady use, or on the disk as a stored copy
 )
 
 // A Node is one of the site's.
 type Node struct {
-	Limit int64 // bytes of standby memory
+	Limit int64 // bytes
 	Room  int   // instances
 	Holds []Holding
+	Other []Holding // in the other tier; nil if it has none
 }
 
-// A Site is the whole situation. Each node's Holds follow the order of Functions.
+func (n Node) holds(f int) bool        { return n.Holds[f] >= Filling }
+func (n Node) holdsInOther(f int) bool { return n.Other != nil && n.Other[f] >= Filling }
+
+// A Site is the whole situation of one tier. Each node's Holds follow the order of Functions.
 type Site struct {
 	Functions []Function
 	Nodes     []Node
+	Disk      bool // the tier is the disk caches, and the other is memory
+	Settled   bool // only a site's first copy on a disk may displace another
 }
 
-// A Copy puts a function's image on a node. Both are indexes into a Site.
-type Copy struct{ Function, Node int }
+// A Copy puts a function's image on a node, in place of those of others. All are indexes into a Site.
+type Copy struct {
+	Function, Node int
+	Displaces      []int
+}
 
 // A supply counts the copies of one image, and the room of their nodes.
-type supply struct{ copies, room int }
+// For the disk caches it counts the nodes that have it in either tier, and apart from that those with it on their disks.
+type supply struct{ copies, room, onDisk int }
+
+// of returns the node's part of a function's supply.
+func (s Site) of(n Node, f int) (part supply) {
+	if n.holds(f) || s.Disk && n.holdsInOther(f) {
+		part.copies, part.room = 1, n.Room
+	}
+	if n.holds(f) && s.Disk {
+		part.onDisk = 1
+	}
+	return part
+}
+
+func (s supply) plus(times int, part supply) supply {
+	return supply{s.copies + times*part.copies, s.room + times*part.room, s.onDisk + times*part.onDisk}
+}
 
 func (s Site) supplies() []supply {
 	supplies := make([]supply, len(s.Functions))
 	for _, n := range s.Nodes {
-		for f, holding := range n.Holds {
-			if holding >= Filling {
-				supplies[f] = supply{supplies[f].copies + 1, supplies[f].room + n.Room}
-			}
+		for f := range n.Holds {
+			supplies[f] = supplies[f].plus(1, s.of(n, f))
 		}
 	}
 	return supplies
@@ -80,18 +109,34 @@ func (s Site) supplies() []supply {
 
 // worth is that of the node's copy, or of the one that it would have.
 func (s Site) worth(supplies []supply, f int, n Node) float64 {
-	others, fn := supplies[f], s.Functions[f]
-	if n.Holds[f] >= Filling {
-		others = supply{others.copies - 1, others.room - n.Room}
+	others, fn := supplies[f].plus(-1, s.of(n, f)), s.Functions[f]
+	var gain float64
+	if !s.Disk || !n.holdsInOther(f) {
+		gain = others.gainOfNode(fn)
 	}
-	worth := fn.Demand / float64(others.copies+1) / float64(max(fn.Bytes, 1))
+	if s.Disk {
+		gain += others.gainOfDisk()
+	}
+	return gain * fn.Demand / float64(max(fn.Bytes, 1))
+}
+
+// gainOfNode weighs one more node that can start the function without the network.
+func (s supply) gainOfNode(fn Function) float64 {
 	switch {
-	case others.copies == 0:
-		return worth * firstCopy
-	case others.enoughFor(fn):
-		return worth * surplusCopy
+	case s.copies == 0:
+		return firstCopy
+	case s.enoughFor(fn):
+		return surplusCopy / float64(s.copies+1)
 	}
-	return worth
+	return 1 / float64(s.copies+1)
+}
+
+// gainOfDisk weighs one more copy that outlasts evictions and restarts.
+func (s supply) gainOfDisk() float64 {
+	if s.onDisk == 0 {
+		return firstOnDisk
+	}
+	return backup / float64(s.onDisk+1)
 }
 
 // enoughFor says that the holders could run the whole quota with one of them dead.
@@ -119,36 +164,75 @@ func (s Site) Worths() [][]float64 {
 func (s Site) Improve(start func(Copy) bool) {
 	passed := make([]bool, len(s.Functions))
 	for {
-		supplies := s.supplies()
-		var best Copy
-		var bestWorth, bestLoss float64
-		var bestVictims []int
-		for i, n := range s.Nodes {
-			if slices.Contains(n.Holds, Filling) {
-				continue
-			}
-			for f, fn := range s.Functions {
-				if passed[f] || n.Holds[f] != Lacks || n.Room == 0 {
-					continue
-				}
-				worth := s.worth(supplies, f, n)
-				victims, loss, fits := s.makeRoom(supplies, n, fn.Bytes, worth)
-				if fits && (worth > bestWorth || worth == bestWorth && loss < bestLoss) {
-					best, bestWorth, bestLoss, bestVictims = Copy{f, i}, worth, loss, victims
-				}
-			}
-		}
-		if bestWorth == 0 {
+		best := s.bestOffer(passed)
+		if best.worth == 0 {
 			return
 		}
-		if passed[best.Function] = !start(best); !passed[best.Function] {
-			holds := s.Nodes[best.Node].Holds
-			for _, victim := range bestVictims {
-				holds[victim] = Lacks
+		if !start(best.Copy) {
+			passed[best.Function] = true
+			continue
+		}
+		holds := s.Nodes[best.Node].Holds
+		for _, victim := range best.Displaces {
+			holds[victim] = Lacks
+		}
+		holds[best.Function] = Filling
+	}
+}
+
+// An offer is a copy that would improve the site.
+type offer struct {
+	Copy
+	worth, loss float64
+	twice       bool    // the node has the image in its other tier
+	crowding    float64 // see Site.crowding
+}
+
+func (o offer) betterThan(other offer) bool {
+	switch {
+	case o.worth != other.worth:
+		return o.worth > other.worth
+	case o.loss != other.loss:
+		return o.loss < other.loss
+	case o.twice != other.twice:
+		return other.twice
+	}
+	return o.crowding < other.crowding
+}
+
+func (s Site) bestOffer(passed []bool) (best offer) {
+	supplies := s.supplies()
+	for i, n := range s.Nodes {
+		if n.Room == 0 || n.Limit == 0 || slices.Contains(n.Holds, Filling) {
+			continue
+		}
+		crowding := s.crowding(supplies, n)
+		for f, fn := range s.Functions {
+			if passed[f] || n.Holds[f] != Lacks {
+				continue
 			}
-			holds[best.Function] = Filling
+			worth := s.worth(supplies, f, n)
+			victims, loss, fits := s.makeRoom(supplies, n, fn.Bytes, worth)
+			if s.Settled && len(victims) > 0 && supplies[f].onDisk > 0 {
+				continue
+			}
+			if o := (offer{Copy{f, i, victims}, worth, loss, n.holdsInOther(f), crowding}); fits && o.betterThan(best) {
+				best = o
+			}
 		}
 	}
+	return best
+}
+
+// crowding is the share of its room that a node would be asked for if all its functions rose together.
+func (s Site) crowding(supplies []supply, n Node) float64 {
+	var instances float64
+	for f, fn := range s.Functions {
+		if s.of(n, f).copies > 0 {
+			instances += fn.Demand / float64(supplies[f].copies)
+		}
+	}
+	return instances / float64(n.Room)
 }
 
 // makeRoom returns the images that a new one of that worth would displace, and what

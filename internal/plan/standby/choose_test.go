@@ -67,7 +67,7 @@ func TestWhatASiteComesToHold(t *testing.T) {
 		{"all that fits is everywhere", 2, []float64{1, 100}, ".. .. ..", "ii ii ii"},
 		{"a first copy comes before any second", 1, []float64{1000, 1, 1}, "... ... ...", "i.. .i. ..i"},
 		{"further copies follow demand", 1, []float64{30, 10}, ".. .. .. ..", "i. .i i. i."},
-		{"a running copy counts, and takes no standby memory", 1, []float64{10, 10}, "R. .. ..", "Ri i. .i"},
+		{"a running copy counts, and takes no standby memory", 1, []float64{10, 10}, "R. .. ..", "Ri .i i."},
 		{"copies that a spike left give way", 1, []float64{10, 10}, "i. i. i. i.", ".i .i i. i."},
 		{"a small difference moves nothing", 1, []float64{10, 11}, "i. i. .i", "i. i. .i"},
 		{"a node that declines is passed over", 1, []float64{10}, "x .", "x i"},
@@ -75,6 +75,35 @@ func TestWhatASiteComesToHold(t *testing.T) {
 	} {
 		s := parse(c.limit, c.demands, c.before)
 		if s.settle(t); s.String() != c.after {
+			t.Errorf("%s: got %v, want %s", c.name, s, c.after)
+		}
+	}
+}
+
+func TestWhatASitesDisksComeToHold(t *testing.T) {
+	for _, c := range []struct {
+		name                  string
+		limit                 int64
+		settled               bool
+		demands               []float64
+		memory, before, after string
+	}{
+		{"all that fits is everywhere", 2, false, []float64{1, 100}, "i. .i", ".. ..", "ii ii"},
+		{"a disk has what its node's memory lacks", 1, false, []float64{10, 10}, "i. .i i. .i", ".. .. .. ..", ".i i. .i i."},
+		{"what no memory has comes first", 1, false, []float64{1000, 1}, "i.", "..", ".i"},
+		{"then one copy that no eviction can take", 1, false, []float64{1000, 1}, ".i .i .i", ".. .. ..", "i. .i i."},
+		{"a stored copy is such a one", 1, false, []float64{1000, 1}, ".i .i .i", ".R .. ..", "iR i. i."},
+		{"disks follow a change in memory", 1, false, []float64{10, 10}, "i. .i i. .i", "i. .i i. .i", ".i i. .i i."},
+		{"but not soon after a surge", 1, true, []float64{10, 10}, "i. .i i. .i", "i. .i i. .i", "i. .i i. .i"},
+		{"when a first copy still finds a place", 1, true, []float64{10, 10}, "i. .i", "i. i.", ".i i."},
+	} {
+		s, memory := parse(c.limit, c.demands, c.before), parse(0, c.demands, c.memory)
+		s.Disk, s.Settled = true, c.settled
+		for i := range s.Nodes {
+			s.Nodes[i].Other = memory.Nodes[i].Holds
+		}
+		s.settle(t)
+		if s.String() != c.after {
 			t.Errorf("%s: got %v, want %s", c.name, s, c.after)
 		}
 	}
@@ -106,6 +135,10 @@ func TestAnySiteComesToRestWithinItsLimits(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "nodes") {
 			holds := rapid.SliceOfN(rapid.SampledFrom([]Holding{Lacks, Lacks, Declines, Resident}), len(s.Functions), len(s.Functions))
 			s.Nodes = append(s.Nodes, Node{Limit: rapid.Int64Range(0, 25).Draw(t, "limit"), Room: rapid.IntRange(0, 16).Draw(t, "room"), Holds: holds.Draw(t, "holds")})
+		}
+		s.Disk = rapid.Bool().Draw(t, "disk")
+		for i := range s.Nodes {
+			s.Nodes[i].Other = rapid.SliceOfN(rapid.SampledFrom([]Holding{Lacks, Idle}), len(s.Functions), len(s.Functions)).Draw(t, "other")
 		}
 		s.settle(t)
 		s.Functions[0].Demand *= 50

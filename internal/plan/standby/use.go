@@ -29,7 +29,7 @@ type Use struct {
 	runningSince time.Duration
 	ordered      bool // demand, and not standby, brought the image
 
-	pressingUntil, preloadUntil, usedUntil, declinedUntil time.Duration
+	pressingUntil, preloadUntil, usedUntil, declinedUntil, cacheDeclinedUntil time.Duration
 }
 
 // Observe says whether the node has instances of the function. idle is how long the
@@ -60,6 +60,9 @@ func (u *Use) Preloading(now time.Duration) { u.ordered, u.preloadUntil = true, 
 // Decline records that a standby copy did not fit after all.
 func (u *Use) Decline(now time.Duration) { u.declinedUntil = now + declineFor }
 
+// DeclineCache is Decline for a copy into the disk cache.
+func (u *Use) DeclineCache(now time.Duration) { u.cacheDeclinedUntil = now + declineFor }
+
 // Recent reports whether the function has run here within its idle time.
 func (u *Use) Recent(now time.Duration) bool { return now < u.usedUntil }
 
@@ -80,6 +83,21 @@ func (u *Use) Holding(now time.Duration, whole, filling, kept bool) Holding {
 	case whole:
 		return Idle
 	case now < u.declinedUntil:
+		return Declines
+	}
+	return Lacks
+}
+
+// DiskHolding is Holding for the node's disk.
+func (u *Use) DiskHolding(now time.Duration, stored, cached, writing bool) Holding {
+	switch {
+	case writing:
+		return Filling
+	case stored:
+		return Resident
+	case cached:
+		return Idle
+	case now < u.cacheDeclinedUntil:
 		return Declines
 	}
 	return Lacks

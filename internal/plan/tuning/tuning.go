@@ -22,8 +22,10 @@ const (
 
 	// These stand in until something has been measured. Rented four-core machines took
 	// 3 to 5 Gbit/s, and 4 to 10 ms of CPU for each megabyte that they relayed.
-	DefaultLink      = 5e8  // bytes a second
-	DefaultCopyCPU   = 6e-9 // core-seconds a byte
+	DefaultLink      = 5e8    // bytes a second
+	DefaultCopyCPU   = 6e-9   // core-seconds a byte
+	DefaultDisk      = 1e9    // bytes a second, as from a modest NVMe drive
+	LoadCPU          = 1.5e-9 // core-seconds for each byte that comes from the disk cache
 	UnknownService   = 3 * time.Millisecond
 	UnknownRoundTrip = 50 * time.Millisecond // between sites
 	NodeRoundTrip    = time.Millisecond      // inside one; those machines had 1.25 ms
@@ -79,6 +81,13 @@ const (
 	// StandbyCalm is how long no image must have moved for demand, and no snapshot
 	// been published, before a standby copy starts.
 	StandbyCalm = 3 * time.Second
+	// LazyLoad is the shortest load from a disk cache during which clones may start. They need the memory cleared first.
+	LazyLoad = 600 * time.Millisecond
+	// CacheCalm is how long after a surge no cached copy makes way for another, unless that is the site's first. The
+	// one is gone before the other is whole, and the next surge would stop the exchange halfway.
+	CacheCalm = time.Minute
+	// A node with SpareCPU of its cores idle, and a link of SpareLink bytes a second, does not notice a standby copy.
+	SpareCPU, SpareLink = 0.6, 4e8
 	// StandbyChildren is the most standby copies that a node or a site sends at once.
 	StandbyChildren = 2
 	// StandbyStripes keep a long link full, where one connection's window would not.

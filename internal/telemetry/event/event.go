@@ -47,8 +47,8 @@ const (
 	ModeCold  = "cold"  // it is a replica, which starts itself
 )
 
-// ModeStandby is the mode of a placement that starts no instance: a slow copy ahead of demand.
-const ModeStandby = "standby"
+// The modes of a placement that starts no instance: a slow copy ahead of demand, into memory or into the disk cache.
+const ModeStandby, ModeCached = "standby", "cached"
 
 // An Event is one thing that happened. Each kind fills only the fields that
 // its comment names, beside Function or Snapshot.

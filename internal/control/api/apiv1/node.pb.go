@@ -102,6 +102,12 @@ type NodeStatusResponse struct {
 	// Memory kept for functions that the node is not running, and the most that it may be.
 	StandbyBytes      int64 `protobuf:"varint,17,opt,name=standby_bytes,json=standbyBytes,proto3" json:"standby_bytes,omitempty"`
 	StandbyLimitBytes int64 `protobuf:"varint,18,opt,name=standby_limit_bytes,json=standbyLimitBytes,proto3" json:"standby_limit_bytes,omitempty"`
+	// Snapshots in its disk cache, and the one that is on its way there. None counts as stored.
+	Cached  []string `protobuf:"bytes,90,rep,name=cached,proto3" json:"cached,omitempty"`
+	Caching string   `protobuf:"bytes,91,opt,name=caching,proto3" json:"caching,omitempty"`
+	// What those take, and the most that they may by the node's flag and its disk's free space.
+	CacheBytes      int64 `protobuf:"varint,92,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	CacheLimitBytes int64 `protobuf:"varint,93,opt,name=cache_limit_bytes,json=cacheLimitBytes,proto3" json:"cache_limit_bytes,omitempty"`
 	// The node is out of service, or on its way out.
 	Draining bool `protobuf:"varint,30,opt,name=draining,proto3" json:"draining,omitempty"`
 	// By the node's own clock.
@@ -296,6 +302,34 @@ func (x *NodeStatusResponse) GetStandbyBytes() int64 {
 func (x *NodeStatusResponse) GetStandbyLimitBytes() int64 {
 	if x != nil {
 		return x.StandbyLimitBytes
+	}
+	return 0
+}
+
+func (x *NodeStatusResponse) GetCached() []string {
+	if x != nil {
+		return x.Cached
+	}
+	return nil
+}
+
+func (x *NodeStatusResponse) GetCaching() string {
+	if x != nil {
+		return x.Caching
+	}
+	return ""
+}
+
+func (x *NodeStatusResponse) GetCacheBytes() int64 {
+	if x != nil {
+		return x.CacheBytes
+	}
+	return 0
+}
+
+func (x *NodeStatusResponse) GetCacheLimitBytes() int64 {
+	if x != nil {
+		return x.CacheLimitBytes
 	}
 	return 0
 }
@@ -1867,8 +1901,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\x9e\n" +
-	"\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\x9d\v\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -1895,7 +1928,12 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\x0f \x01(\x03R\freserveBytes\x122\n" +
 	"\x15reserve_missing_bytes\x18\x10 \x01(\x03R\x13reserveMissingBytes\x12#\n" +
 	"\rstandby_bytes\x18\x11 \x01(\x03R\fstandbyBytes\x12.\n" +
-	"\x13standby_limit_bytes\x18\x12 \x01(\x03R\x11standbyLimitBytes\x12\x1a\n" +
+	"\x13standby_limit_bytes\x18\x12 \x01(\x03R\x11standbyLimitBytes\x12\x16\n" +
+	"\x06cached\x18Z \x03(\tR\x06cached\x12\x18\n" +
+	"\acaching\x18[ \x01(\tR\acaching\x12\x1f\n" +
+	"\vcache_bytes\x18\\ \x01(\x03R\n" +
+	"cacheBytes\x12*\n" +
+	"\x11cache_limit_bytes\x18] \x01(\x03R\x0fcacheLimitBytes\x12\x1a\n" +
 	"\bdraining\x18\x1e \x01(\bR\bdraining\x12,\n" +
 	"\x03now\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12 \n" +
 	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12!\n" +

@@ -8,7 +8,7 @@ const sum = (items, of) => items.reduce((total, item) => total + (of(item) ?? 0)
 const instancesOf = (node) => sum(MODES, (mode) => node.instances?.[mode]);
 const plural = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
 const modeOf = (image) => (image.standby ? "standby" : image.lazy ? "lazy" : "full");
-const placedAs = (mode) => (mode === "standby" ? "standby copy" : `${mode} fork`);
+const placedAs = (mode) => (mode === "standby" || mode === "cached" ? `${mode} copy` : `${mode} fork`);
 const natural = new Intl.Collator("en", { numeric: true }).compare;
 const clock = (time) => new Date(time).toTimeString().slice(0, 8);
 const duration = (seconds) => (seconds < 1 ? `${whole(seconds * 1000)} ms` : `${seconds.toFixed(1)} s`);
