@@ -51,6 +51,9 @@ type CloneSpec struct {
 	// Grow asks the node to set aside more memory for the clone than it has so far.
 	// If it is nil, there is no more.
 	Grow func(bytes int64) bool
+	// Hold, unless nil, is called once a clone has been restored, and before it has run. The clone stays frozen until
+	// that returns, and is killed after an error. gone is closed if it dies. Only a runtime with costly forks calls it.
+	Hold func(pid int, gone <-chan struct{}) error
 }
 
 // An Instance is one cloned process. It runs as many requests at a time as its

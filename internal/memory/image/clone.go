@@ -33,6 +33,9 @@ func (img *Image) Guard() Guard {
 	return GuardHoles
 }
 
+// IsQuickToMap reports whether an image is whole, and was made of huge pages as far as the kernel had any.
+func (img *Image) IsQuickToMap() bool { return img.dense && poll.Closed(img.whole) }
+
 func (g Guard) catches() uffd.Catch {
 	if g == GuardHoles {
 		return uffd.Missing

@@ -71,7 +71,7 @@ func BenchmarkStart(b *testing.B) {
 	for _, name := range append([]string{"checkout-java"}, examples...) {
 		b.Run(name, func(b *testing.B) {
 			s, artifact := warmAsShipped(b, name, 0)
-			img := s.whole()
+			img := s.onStandby()
 			measure := func(name string, atOnce int, before func(), start func(b *testing.B) runtime.Instance) {
 				b.Run(name, func(b *testing.B) {
 					for b.Loop() {
@@ -99,9 +99,11 @@ func BenchmarkStart(b *testing.B) {
 				time.Sleep(300 * time.Millisecond)
 			}
 			measure("cold", 1, func() {}, func(b *testing.B) runtime.Instance { return s.coldStart(b, artifact) })
-			measure("first", 1, func() { img.Close(); img = s.whole(); idle() }, clone)
+			measure("first", 1, func() { img.Close(); img = s.onStandby(); idle() }, clone)
 			measure("local", 1, idle, clone)
 			measure("eight", 8, idle, clone)
+			var wake func() runtime.Instance
+			measure("spare", 1, func() { wake = s.spare(img); idle() }, func(*testing.B) runtime.Instance { return wake() })
 		})
 	}
 }

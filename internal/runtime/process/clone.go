@@ -34,7 +34,10 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	}
 	in := r.newInstance(spec.ID, spec.Function)
 	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
-	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files}
+	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files, premaps: img.IsQuickToMap()}
+	if spec.Hold != nil {
+		b.hold = func() error { return spec.Hold(in.pid, in.gone) }
+	}
 	reloads := preflight.FollowReloads(&in.fn)
 	if reloads != nil {
 		b.tap.Dial = func(host string) { reloads.Note(host, t.platform.Reconnects[host] > 0) } // those it dials with nothing to load
@@ -69,10 +72,12 @@ func (in *instance) Touched() snapshot.Bitmap { return in.pages.Touched() }
 // A birth says what a clone is restored from. One without a mark is a trial, and
 // only a trial has ahead and whileStopped.
 type birth struct {
-	memory pager.Source
-	hot    func(chunk int) bool
-	files  jail.Files
-	trace  *snapshot.Manifest // if the clone is to show what it touches
+	memory  pager.Source
+	hot     func(chunk int) bool
+	files   jail.Files
+	trace   *snapshot.Manifest // if the clone is to show what it touches
+	premaps bool               // see Pager.Premap
+	hold    func() error       // see runtime.CloneSpec
 
 	tap          egress.Tap
 	ahead        time.Duration // its monotonic clocks show that much more than the snapshot's age
@@ -158,6 +163,8 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	}
 	if in.pages = pages; b.trace != nil {
 		pages.Trace(*b.trace)
+	} else if b.premaps {
+		pages.Premap()
 	}
 	leave, err := t.secrets.admit(in.runtime.secrets, in.fn.Secrets, in.output)
 	if err != nil {
@@ -168,21 +175,19 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	if err := in.open(t.jail, b.files, egress.Config{Tap: b.tap, Names: t.names}, func() { pages.Close(); leave() }); err != nil {
 		return err
 	}
-	whileStopped := func() {
-		defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })() // it may wait for a page
-		if err := reseed.RenewTwisters(t.platform.Twisters, in.cell.OuterPID); err != nil {
-			in.cell.Kill(fmt.Errorf("renewing its generators: %w", err))
-		} else if b.whileStopped != nil {
-			b.whileStopped()
-		}
-	}
-	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
-		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: whileStopped,
+	restoration := criu.Restoration{
+		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies,
 			ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
 			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + scratchPath,
 			Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds)},
-	})
+	}
+	if in.pid, err = t.tool.Restore(ctx, restoration); err == nil && b.hold != nil {
+		err = b.hold()
+	}
+	if err == nil {
+		err = in.resume(ctx, t, b, restoration)
+	}
 	if err != nil {
 		in.end()
 		return fmt.Errorf("restoring: %w", err)
@@ -193,4 +198,20 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 		conn.Close()
 	}
 	return nil
+}
+
+// resume lets a restored clone run for the first time.
+func (in *instance) resume(ctx context.Context, t *template, b birth, r criu.Restoration) error {
+	defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })() // each step may wait for a page
+	if err := r.AgeSleeps(); err != nil {
+		return cmp.Or(in.cell.Err(), err)
+	}
+	if err := reseed.RenewTwisters(t.platform.Twisters, in.cell.OuterPID); err != nil {
+		return cmp.Or(in.cell.Err(), fmt.Errorf("renewing its generators: %w", err))
+	}
+	if b.whileStopped != nil {
+		b.whileStopped()
+	}
+	_, err := in.cell.Run(ctx, warden.Order{Resume: true})
+	return err
 }

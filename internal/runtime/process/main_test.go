@@ -62,6 +62,44 @@ func warmUnruly(t testing.TB, before string, allowHosts ...string) *subject {
 
 func (s *subject) whole() *image.Image { return imagetest.New(s.t, s.contents) }
 
+// onStandby returns a whole image in huge pages, as a node makes it of standby memory.
+func (s *subject) onStandby() *image.Image {
+	feeder := imagetest.EmptyDense(s.t, s.contents, true)
+	feeder.FeedAll()
+	return feeder.Image
+}
+
+// spare returns once a clone has been restored. That stays frozen until wake is called.
+func (s *subject) spare(img *image.Image) (wake func() runtime.Instance) {
+	frozen, woken, started := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	hold := func(_ int, gone <-chan struct{}) error {
+		close(frozen)
+		select {
+		case <-woken:
+		case <-gone:
+		}
+		return nil
+	}
+	var in runtime.Instance
+	go func() {
+		var err error
+		in, err = s.Clone(s.t.Context(), runtime.CloneSpec{ID: "clone", Function: s.fn, Image: img, Grow: s.grow, Hold: hold})
+		started <- err
+	}()
+	select {
+	case <-frozen:
+	case err := <-started:
+		s.t.Fatalf("the clone was not held: %v", err)
+	}
+	return func() runtime.Instance {
+		close(woken)
+		if err := <-started; err != nil {
+			s.t.Fatal(err)
+		}
+		return in
+	}
+}
+
 // lazy returns an image that gets only what is waited for, until stop.
 func (s *subject) lazy() (feeder *imagetest.Feeder, stop func()) {
 	feeder = imagetest.Empty(s.t, s.contents)

@@ -69,6 +69,24 @@ answer = look(0, 1) == ("intact" if failed else "zeros")`, "True")
 answer = set(ctypes.string_at(LOW, PAGE)), set(ctypes.string_at(LOW + PAGE, LENGTH - PAGE))`, "({0}, {7})")
 }
 
+func TestPagesThatTheKernelMappedAheadAreStillFreed(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, `MB = 1 << 20
+HEAP = call("mmap", 1027 * MB, 20 * MB, 3, 0x100022, -1, 0)
+call("madvise", HEAP, 20 * MB, mmap.MADV_HUGEPAGE)
+ctypes.memset(HEAP, 7, 20 * MB)`)
+	in := s.clone(s.onStandby())
+	expect(t, in, `with open("/proc/self/smaps") as table:
+    words = ("\n" + table.read()).split(f"\n{HEAP:x}-")[1].split()
+answer = (int(words[2], 16) - HEAP) % (2 * MB), int(words[words.index("Rss:") + 1]) >> 10`, "(0, 20)")
+	expect(t, in, `call("madvise", HEAP + 4*MB, 4*MB, mmap.MADV_DONTNEED)
+ctypes.memset(HEAP + 10*MB, 8, 1)
+if os.fork() == 0:
+    call("madvise", HEAP + 12*MB, MB, mmap.MADV_DONTNEED)
+    os._exit(max(ctypes.string_at(HEAP + 4*MB, 4*MB) + ctypes.string_at(HEAP + 12*MB, MB)))
+answer = os.wait()[1], set(ctypes.string_at(HEAP + 4*MB, 4*MB)), sorted(set(ctypes.string_at(HEAP + 8*MB, 12*MB)))`, "(0, {0}, [7, 8])")
+}
+
 func TestMemoryCallsThatFailLeaveEveryByte(t *testing.T) {
 	t.Parallel()
 	bothWays(t, func(t *testing.T) {

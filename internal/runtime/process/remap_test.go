@@ -29,7 +29,7 @@ var (
 // In the first modes clones copy their memory, and in the others they may share it.
 var (
 	copyModes  = []string{"lazy", "arriving", "full"}
-	shareModes = []string{"lazy-shared", "arriving-shared", "full-shared"}
+	shareModes = []string{"lazy-shared", "arriving-shared", "full-shared", "standby-shared"}
 	allModes   = slices.Concat(copyModes, shareModes)
 )
 
@@ -70,7 +70,7 @@ func TestChildIsSureOfAPageThatWasFreedBeforeItsFork(t *testing.T) {
 }
 
 func TestServerThatFreesAndForksOnEachRequestIsNeverKilled(t *testing.T) {
-	remapping{work: "prune", apart: true}.run(t, []string{"lazy", "lazy-shared", "full-shared"})
+	remapping{work: "prune", apart: true}.run(t, []string{"lazy", "lazy-shared", "standby-shared"})
 }
 
 // run has each of many new clones of the remapper do its work once.
@@ -90,6 +90,9 @@ func (r remapping) run(t *testing.T, modes []string) {
 			}})
 			defer s.Close()
 			whole := s.whole()
+			if mode == "standby-shared" {
+				whole = s.onStandby()
+			}
 			if copied := (<-s.Fit(whole.Manifest())).CopyBytes; r.apart && !fn.CopyMemory && copied > whole.Manifest().MemoryBytes/4 {
 				t.Fatalf("its clones copy %d of its %d bytes, so sharing is hardly tried", copied, whole.Manifest().MemoryBytes)
 			}
@@ -117,7 +120,7 @@ func (s subject) askNewClone(t *testing.T, img *image.Image, mode, uri string) (
 	scope := &shortLived{TB: t}
 	defer scope.end()
 	var feeder *imagetest.Feeder
-	if s.t = scope; mode != "full" {
+	if s.t = scope; mode == "lazy" || mode == "arriving" {
 		feeder, _ = s.lazy()
 		img = feeder.Image
 	}

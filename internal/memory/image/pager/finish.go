@@ -33,7 +33,7 @@ func (s *space) fillRest(fd uffd.FD, shared bool) (err error) {
 	for at, more := uint64(0), true; more && err == nil; {
 		err = s.do(fd, func() error {
 			rest := s.ledger.extents[s.ledger.extents.after(at):]
-			i := slices.IndexFunc(rest, func(e Extent) bool { return e.Shared == shared && !e.unsure })
+			i := slices.IndexFunc(rest, func(e Extent) bool { return e.Shared == shared && !e.unsure && !s.isPremapped(e) })
 			if more = i >= 0 && !s.ended(fd); !more {
 				return nil
 			}

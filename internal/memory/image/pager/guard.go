@@ -22,7 +22,9 @@ func (p *Pager) Guard(hot func(chunk int) bool) error {
 	err := cmp.Or(p.registerShared(), p.eachSpace((*space).clearMarks))
 	if err == nil && hot != nil && poll.Closed(p.source.Whole()) {
 		err = p.eachSpace(func(s *space, fd uffd.FD) error {
-			return s.do(fd, func() error { return s.fillAll(fd, s.ledger.extents.inChunks(hot)) })
+			return s.do(fd, func() error {
+				return s.fillAll(fd, slices.DeleteFunc(slices.Clone(s.ledger.extents), s.isPremapped).inChunks(hot))
+			})
 		})
 	}
 	p.mu.Lock() // orders the addition to running before Close's wait
@@ -57,13 +59,16 @@ func (p *Pager) registerShared() error {
 			return nil
 		}
 		shared := slices.DeleteFunc(slices.Clone(s.layout.Extents), func(e Extent) bool { return !e.Shared })
+		s.premapped.Store(p.premaps && len(shared) > 0 && premap(s.layout, shared) == nil)
 		for _, e := range shared {
 			if err := fd.Register(e.Start, e.End-e.Start, uffd.Missing|uffd.Minor); err != nil {
 				return fmt.Errorf("guarding shared memory, which needs Linux 5.14 or later: %w", err)
 			}
 		}
-		if err := checkUntouched(s.layout.PageTable, shared); err != nil {
-			return err
+		if !p.premaps {
+			if err := checkUntouched(s.layout.PageTable, shared); err != nil {
+				return err
+			}
 		}
 		p.everShared, s.sharedRegistered = append(p.everShared, shared...), true
 		return nil

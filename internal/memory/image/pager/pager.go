@@ -61,6 +61,8 @@ type Layout struct {
 	PageTable string
 	// PID is its number in its own namespace. That of a child which it forks later is not known.
 	PID int
+	// OuterPID finds its number in the pager's namespace. Only Premap needs it.
+	OuterPID func() (int, error)
 	// Marks is the address of a mapping of MarkBytes that the process never uses, or 0. See marks.go.
 	Marks uint64
 }
@@ -77,6 +79,7 @@ type Pager struct {
 	running sync.WaitGroup
 	guarded atomic.Bool
 	trace   trace
+	premaps bool
 
 	releasing   sync.Mutex // guards the next two, and is held while mappings are registered or unregistered
 	everShared  []Extent   // those of all processes, in no order
@@ -114,6 +117,10 @@ func (p *Pager) stopped(err error) {
 		p.fail(err)
 	}
 }
+
+// Premap has the kernel map all shared pages before the tree runs, which is quick if they are huge.
+// The source must be whole before the tree's restore begins.
+func (p *Pager) Premap() { p.premaps = true }
 
 // Anchor returns the socket that the tree must hold open, and that whoever starts
 // the tree must first give to Intercept. The pager owns it.

@@ -30,6 +30,7 @@ type space struct {
 	layout Layout // at its start
 
 	sharedRegistered bool         // guarded by the pager's releasing
+	premapped        atomic.Bool  // the kernel has mapped its shared extents
 	reader           atomic.Int64 // the thread that is reading the file, if one is
 
 	mu       sync.Mutex // guards the rest

@@ -146,7 +146,7 @@ func (fd FD) Probe(start, length uint64) error {
 	if err == nil {
 		_, err = fd.Copy(start, nowhere[:length], DontWake)
 	}
-	if err == unix.EFAULT {
+	if err == unix.EFAULT || err == unix.EEXIST { // the second is for a huge page
 		return nil
 	}
 	return err

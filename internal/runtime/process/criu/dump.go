@@ -262,11 +262,8 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 	for _, area := range wiped {
 		lazy = lazy.Without(area.Start, area.End)
 	}
-	if err := gather(s.memory, pages, lazy); err != nil {
+	if lazy, err = s.store(pages, lazy); err != nil {
 		return nil, err
-	}
-	for i, e := range lazy {
-		lazy[i].Offset, s.size = s.size, s.size+e.End-e.Start
 	}
 	return lazy, errors.Join(
 		s.rewrite(pagesName, func(f *os.File) error { return errors.Join(gather(f, pages, eager), wipe(f, eager, wiped)) }),

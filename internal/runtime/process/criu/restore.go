@@ -33,11 +33,9 @@ type Restoration struct {
 
 	// The clone's monotonic clocks show the checkpoint's age, and Ahead more.
 	Ahead time.Duration
-	// WhileStopped, unless nil, is called just before the clone first runs.
-	WhileStopped func()
 }
 
-// Restore brings the checkpoint to life, and returns the machine's number for
+// Restore makes a clone that is stopped, and returns the machine's number for
 // its first process. After an error the cell must be killed.
 func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) {
 	age, err := ageOf(r.Jail.Root)
@@ -63,19 +61,16 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	if err := setOptions(r.Cell, r.Options); err != nil {
 		return 0, err
 	}
-	if err := retakeLocks(r.Cell, r.Locks); err != nil {
-		return 0, err
+	return pid, retakeLocks(r.Cell, r.Locks)
+}
+
+// AgeSleeps must come just before a restored clone first runs. Its clocks and the kernel's timers have run since Restore.
+func (r Restoration) AgeSleeps() error {
+	age, err := ageOf(r.Jail.Root)
+	if err != nil {
+		return err
 	}
-	keep := context.AfterFunc(ctx, func() { r.Cell.Kill(context.Cause(ctx)) }) // it may wait for a page
-	err = ageSleeps(r.Cell, r.Sleeps, age)
-	if keep(); err != nil {
-		return 0, cmp.Or(r.Cell.Err(), err)
-	}
-	if r.WhileStopped != nil {
-		r.WhileStopped()
-	}
-	_, err = r.Cell.Run(ctx, warden.Order{Resume: true})
-	return pid, err
+	return ageSleeps(r.Cell, r.Sleeps, age+r.Ahead)
 }
 
 func (t *Tool) restoreStopped(ctx context.Context, r *Restoration, age time.Duration) error {
@@ -155,7 +150,7 @@ func (r *Restoration) receive(conn *net.UnixConn) error {
 			return fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
 		}
 		layout := pager.Layout{PID: int(pid), Extents: extents, Anonymous: r.Anonymous[int(pid)], PageTable: r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", pid))}
-		layout.Marks = r.Marks[int(pid)]
+		layout.Marks, layout.OuterPID = r.Marks[int(pid)], func() (int, error) { return r.Cell.OuterPID(int(pid)) }
 		if err := r.Pager.Serve(uffd, layout); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package criu
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"slices"
@@ -24,6 +25,9 @@ const (
 	memoryPath = "run/memory"
 	// minShared keeps the number of mappings down, since each takes time to restore.
 	minShared = 128 << 10
+	// A run of leastAligned bytes has the same place in a huge page of the snapshot as in one of its own
+	// addresses. The kernel then maps 2 MiB of it with each fault. The padding adds at most an eighth.
+	hugePage, leastAligned = 2 << 20, 16 << 20
 
 	// The status of an area, in CRIU's terms.
 	plainAnonymous = 0x201
@@ -70,12 +74,34 @@ func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (page
 				part := cut(run.End)
 				part.Status, part.Flags = proto.Uint32(privateFile), new(part.GetFlags()&^unix.MAP_ANONYMOUS)
 				part.Shmid, part.Pgoff, part.Fdflags = new(uint64(fileID)), new(run.Offset), proto.Uint32(unix.O_RDONLY)
+				// A write would unmap all of a huge page, and leave the rest of it to the pager.
+				part.Madv = new(part.GetMadv()&^(1<<unix.MADV_HUGEPAGE) | 1<<unix.MADV_NOHUGEPAGE)
 			}
 		}
 		cut(area.GetEnd())
 	}
 	space.Vmas = areas
 	return marked, s.encode(name, image)
+}
+
+// store appends pages to the snapshot's memory, and returns their extents with the offsets that they have there.
+func (s *splitter) store(pages *os.File, extents pager.Extents) (stored pager.Extents, err error) {
+	for _, run := range joined(extents) {
+		if padding := (run.Start - s.size) % hugePage; run.End-run.Start >= leastAligned {
+			if _, err := s.memory.Write(make([]byte, padding)); err != nil {
+				return nil, err
+			}
+			s.size += padding
+		}
+		if _, err := io.Copy(s.memory, io.NewSectionReader(pages, int64(run.Offset), int64(run.End-run.Start))); err != nil {
+			return nil, err
+		}
+		for _, e := range extents.Within(run.Start, run.End) {
+			e.Offset, s.size = s.size, s.size+e.End-e.Start
+			stored = append(stored, e)
+		}
+	}
+	return stored, nil
 }
 
 func isAnonymous(area *vma.VmaEntry) bool { return area.GetStatus()&^heapArea == plainAnonymous }

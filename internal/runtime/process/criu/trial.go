@@ -115,6 +115,9 @@ func (t *Tool) restoreSpecimen(ctx context.Context, j *jail.Jail, checkpoint Che
 	checkpoint.Account = specimenAccount
 	setUp := warden.Order{Account: specimenAccount, MemoryLimit: trialMemory}
 	_, err = t.Restore(ctx, Restoration{Checkpoint: checkpoint, Jail: j, Cell: cell, Pager: pages, SetUp: setUp})
+	if err == nil {
+		_, err = cell.Run(ctx, warden.Order{Resume: true})
+	}
 	if err != nil {
 		return err
 	}
