@@ -85,7 +85,8 @@ func (n *node) gatherRequests(sink metrics.Sink, f *function) {
 
 func (n *node) gatherInstances(sink metrics.Sink, f *function, counts map[event.Class]uint64) {
 	status, record := f.pool.Status(), n.catalog.View().Functions[f.name]
-	sink.Gauge("instances", "Instances that count against the quota.", float64(status.Live))
+	sink.Gauge("instances", "Instances that count against the quota.", float64(status.Live+status.Spares))
+	sink.Gauge("instances_frozen", "Those that have been restored ahead, and wait to be needed.", float64(status.Spares))
 	sink.Gauge("instances_ready", "Instances that take requests.", float64(status.Ready))
 	r := f.readiness()
 	sink.Gauge("instances_at_once", "Instances that the node has, or could start without waiting for an image.", float64(r.AtOnce()))

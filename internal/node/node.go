@@ -141,7 +141,7 @@ func Run(ctx context.Context, config Config) error {
 		catalog: n.catalog, depot: n.depot, gateway: n.gateway, peers: n.peers, loop: n.loop,
 	}
 	n.loop.start(&dispatch.Node{
-		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room),
+		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room), Spares: n.StandbyLimit > 0 && !n.ReserveOnly,
 		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add, Now: n.clock.Now,
 	})
 	n.transport.Handle(transport.Pages, n.depot.ServeConn)

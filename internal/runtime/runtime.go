@@ -53,7 +53,7 @@ type CloneSpec struct {
 	Grow func(bytes int64) bool
 	// Hold, unless nil, is called once a clone has been restored, and before it has run. The clone stays frozen until
 	// that returns, and is killed after an error. gone is closed if it dies. Only a runtime with costly forks calls it.
-	Hold func(pid int, gone <-chan struct{}) error
+	Hold func(gone <-chan struct{}) error
 }
 
 // An Instance is one cloned process. It runs as many requests at a time as its

@@ -72,7 +72,7 @@ func (s *subject) onStandby() *image.Image {
 // spare returns once a clone has been restored. That stays frozen until wake is called.
 func (s *subject) spare(img *image.Image) (wake func() runtime.Instance) {
 	frozen, woken, started := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	hold := func(_ int, gone <-chan struct{}) error {
+	hold := func(gone <-chan struct{}) error {
 		close(frozen)
 		select {
 		case <-woken:

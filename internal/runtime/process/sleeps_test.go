@@ -12,7 +12,10 @@ func TestSleepsCountTheSnapshotsAge(t *testing.T) {
 	if goruntime.GOARCH != "amd64" {
 		t.Skip("sleeps are told by the registers of x86-64")
 	}
-	t.Parallel()
+	storedAndFrozen(t, countAge)
+}
+
+func countAge(t *testing.T, aged ageing) {
 	const period = 8 * time.Second
 	s := warmUnruly(t, `import signal, subprocess, threading
 PERIOD, began, ended = 8, time.monotonic(), {}
@@ -36,9 +39,8 @@ later("select", lambda: retrying("select", PERIOD, 0, None, None, None, "left"))
 later("due later", lambda: libc.sleep(2 * PERIOD))
 later("far off", lambda: libc.sleep(100_000_000))
 time.sleep(0.5)`)
-	time.Sleep(period)
 	lazy, _ := s.lazy()
-	in := s.clone(lazy.Image)
+	in := aged(s, lazy.Image, period)
 	// Without the age, each would have most of its period left.
 	expect(t, in, `born = time.monotonic()
 while len(ended) < 7 and time.monotonic() < born + 40:

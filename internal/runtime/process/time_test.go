@@ -3,19 +3,42 @@ package process_test
 import (
 	"fmt"
 	"net/http"
-	"runtime"
+	goruntime "runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
 // Each timer is set for so long before the checkpoint that only the snapshot's age
 // can bring it on at once.
-func TestOverdueTimersHaveRunBeforeTheFirstRequest(t *testing.T) {
-	t.Parallel()
+func TestOverdueTimersHaveRunBeforeTheFirstRequest(t *testing.T) { storedAndFrozen(t, runOverdueTimers) }
+
+// An ageing returns a clone that first runs after so long.
+type ageing func(s *subject, img *image.Image, wait time.Duration) runtime.Instance
+
+// storedAndFrozen lets that time pass before the restore in one subtest, and after it in another.
+func storedAndFrozen(t *testing.T, test func(*testing.T, ageing)) {
+	stored := func(s *subject, img *image.Image, wait time.Duration) runtime.Instance {
+		time.Sleep(wait)
+		return s.clone(img)
+	}
+	frozen := func(s *subject, img *image.Image, wait time.Duration) runtime.Instance {
+		wake := s.spare(img)
+		time.Sleep(wait)
+		return wake()
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"stored": func(t *testing.T) { test(t, stored) },
+		"frozen": func(t *testing.T) { test(t, frozen) },
+	})
+}
+
+func runOverdueTimers(t *testing.T, aged ageing) {
 	const period = 6 * time.Second
 	s := warmUnruly(t, fmt.Sprintf(`
 import select, signal, threading
@@ -41,9 +64,8 @@ later("select", lambda: select.select([], [], [], period))
 later("sleep", lambda: time.sleep(period))
 later("timerfd", timerfd)
 threading.Timer(3600, fired.add, ["too soon"]).start()`, period/time.Second))
-	time.Sleep(period)
-	in := s.clone(s.whole())
-	if runtime.GOARCH != "amd64" {
+	in := aged(s, s.whole(), period)
+	if goruntime.GOARCH != "amd64" {
 		expect(t, in, `fired.add("select")`, "")
 	}
 	expect(t, in, `answer = sorted(fired)`, "['alarm', 'epoll', 'event', 'select', 'sleep', 'timerfd']")

@@ -51,6 +51,7 @@ type instance struct {
 	privateBytes int64 // the most memory that it may gather beside the image
 	growth       pool.Growth
 	process      runtime.Instance
+	ahead        *spare // set from the beginning, if it is or was one
 	whole        <-chan struct{}
 	lanes        int     // requests that it can have at once
 	concurrency  float64 // how many of those it really works on at once
@@ -65,7 +66,7 @@ type instance struct {
 	unseen       int     // requests that it has served since its trace was looked at
 }
 
-// Instances describes everything that counts against the quota.
+// Instances describes all but a spare.
 func (p *Pool) Instances() []Info {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -82,19 +83,29 @@ func (s Source) AsCold() Source {
 	return s
 }
 
-// fork starts an instance, with mu held and its room taken.
-func (p *Pool) fork(source Source) {
-	in := &instance{snapshot: source.Snapshot, lanes: source.Function.Lanes(), Info: Info{
-		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function,
-		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
+func (s Source) privateBytes() int64 { return s.CopyBytes + s.Function.DirtyBudgetBytes }
+
+func (p *Pool) newInstance(source Source) *instance {
+	in := &instance{snapshot: source.Snapshot, lanes: source.Function.Lanes(), privateBytes: source.privateBytes(), Info: Info{
+		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function, Snapshot: source.Snapshot.String(),
 	}}
 	in.idempotent = source.Function.Idempotent
 	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
+	return in
+}
+
+// fork starts an instance, with mu held and its room taken.
+func (p *Pool) fork(source Source) {
 	if _, expires := source.Function.Expiry(); expires && !source.Cold && !source.Function.ClonedAt(p.node.Now()) {
 		source = source.AsCold() // it has expired since the pool was given it
 	}
+	in := p.wakeSpare(source)
+	if in == nil {
+		in = p.newInstance(source)
+	}
+	p.lastFork = time.Now()
+	in.Mode, in.Parent, in.Started = source.Mode, source.Parent, p.lastFork
 	traced := !source.Cold && p.beginTrace(in, source)
-	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
 	if source.Cold {
 		in.Mode, in.Parent = event.ModeCold, ""
 	} else if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
@@ -104,12 +115,21 @@ func (p *Pool) fork(source Source) {
 	if p.starting++; p.ready+p.starting == 1 {
 		p.firstAt = in.Started
 	}
-	p.lives.Go(func() { p.live(in, source.Function, traced) })
+	p.log(in, event.Event{Kind: event.InstanceStarted, Mode: in.Mode, Parent: in.Parent})
+	if in.ahead != nil {
+		return
+	}
+	displaced := p.displaceSpares()
+	p.lives.Go(func() {
+		for _, s := range displaced {
+			<-s.gone
+		}
+		p.live(in, source.Function, traced)
+	})
 }
 
 // live is an instance's whole life.
 func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
-	p.log(in, event.Event{Kind: event.InstanceStarted, Mode: in.Mode, Parent: in.Parent})
 	img, unpin, ok := p.node.Acquire(in.snapshot)
 	if !ok {
 		p.end(in, errors.New("the image is gone"))
@@ -119,12 +139,16 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	wholeAtBirth := poll.Closed(img.Whole())
 
 	start, limit, tries := p.node.Runtime.Clone, startLimit, sampleTries
-	if in.Mode == event.ModeCold {
+	if in.ahead == nil && in.Mode == event.ModeCold {
 		start, limit, tries = p.startReplica, startLimit+fn.WarmupTimeout, coldSampleTries
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, limit)
 	defer cancel()
-	process, err := start(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }})
+	spec := runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }}
+	if in.ahead != nil {
+		ctx, spec.Hold = in.ahead.ctx, in.ahead.hold
+	}
+	process, err := start(ctx, spec)
 	if err != nil {
 		p.end(in, err)
 		return
@@ -254,7 +278,7 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 		p.firstAt = time.Now()
 	}
 	p.failure, p.backoff = "", 0
-	p.sizer.Started(took, sample, wholeAtBirth)
+	p.sizer.Started(took, sample, wholeAtBirth && in.ahead == nil) // the next fork may find no spare
 	if !p.isCanary(in) {
 		p.forkedFor = in.snapshot
 	}
@@ -292,6 +316,10 @@ func (p *Pool) retire(in *instance, why string) {
 func (p *Pool) end(in *instance, startErr error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if in.ahead != nil && in.ahead == p.spare {
+		p.endSpare()
+		return
+	}
 	if startErr != nil {
 		p.starting--
 		in.retired = startErr.Error()

@@ -27,6 +27,7 @@ type Node struct {
 	Runtime   runtime.Runtime
 	Room      *Room
 	Automatic bool
+	Spares    bool // pools may restore a clone ahead
 	// FreeMemory is the bytes under the node's limit that nothing has a claim to.
 	// The node keeps it current.
 	FreeMemory atomic.Int64
@@ -37,6 +38,8 @@ type Node struct {
 	Log     func(event.Event)
 	// Now is the agreed time of day. It may be nil if no snapshot has a max_age.
 	Now func() time.Time
+
+	spares spareSet
 }
 
 // Room counts the instances that a node can still take.
@@ -106,7 +109,7 @@ type Pool struct {
 	canary    *Source     // the second revision of a split, if it has a share and is whole here
 	turns     pool.Turns  // between the two
 	forkedFor snapshot.ID // the image has had an instance here, so further forks are local
-	instances []*instance // everything that holds a right
+	instances []*instance // each holds a right
 	idle      []*instance // those with a free lane
 	ceiling   *int
 	startable int  // in the whole site
@@ -129,6 +132,10 @@ type Pool struct {
 	replacedAt time.Time     // when an instance last made room for a traced one
 
 	expectedStart time.Duration // see expectStarts
+
+	spare    *spare    // it holds a right too
+	spareAt  time.Time // none is made before
+	lastFork time.Time
 
 	remixer  pool.Remixer
 	lastMain snapshot.ID // see noteMain
@@ -178,6 +185,7 @@ func (p *Pool) Dismiss(why string) {
 }
 
 func (p *Pool) retireAll(why string) {
+	defer p.tendSpare()
 	p.setEarly(false)
 	for _, in := range p.instances {
 		if in.Ready {
@@ -263,6 +271,7 @@ type Status struct {
 	Ready, Live, Queued  int
 	Outgoing             int // of Ready, those that are being replaced
 	Ending               int // as in plan.Local
+	Spares               int // beside Live
 	Rights, Limit        int
 	Leaving              int // the rights that a gift has set aside
 	Capacity             int
@@ -288,6 +297,7 @@ func (p *Pool) Status() Status {
 		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
 		Executed: p.executed.Load(), LastFailure: p.failure, Ending: p.ending(),
 	}
+	s.Spares = p.processes() - s.Live
 	p.describeOpen(&s)
 	if time.Now().Before(p.forkAt) {
 		s.Failure = p.failure
@@ -353,6 +363,7 @@ func (p *Pool) state() pool.State {
 // reconcile forks or retires towards the wanted count. It runs, with mu held,
 // after everything that could change that count.
 func (p *Pool) reconcile() {
+	defer p.tendSpare()
 	want := p.sizer.Want(time.Since(p.born), p.state())
 	p.setAlarm()
 	if p.mixed() {

@@ -31,7 +31,7 @@ func (p *Pool) BeginGift(to map[string]int, recall bool) (quota.Gift, bool) {
 func (p *Pool) Covered() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.instances) <= p.purse.Usable()
+	return p.processes() <= p.purse.Usable()
 }
 
 // EndGift follows a SetRights that shows the gift's final outcome.

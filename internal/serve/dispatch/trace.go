@@ -32,10 +32,12 @@ const (
 // wantsTrace says whether a fork should be traced, with mu held. A queue is the
 // first sign of a spike, and has filled the room with clones before any child
 // comes. Tracing slows them a little, so only the likeliest parents act on that sign.
-// They do even if the set is known, as it may be about to change.
+// They do even if the set is known, as it may be about to change. Servers it slows much, so they
+// wait for a child where images are copied ahead.
 func (p *Pool) wantsTrace(source Source) bool {
+	early := source.Stored && p.ready > 0 && p.queue.Len() > 0 && (!source.CostlyForks || !p.node.Spares)
 	return source.Whole && p.source != nil && source.Snapshot == p.source.Snapshot &&
-		(source.Feeding && !source.Measured || source.Stored && p.ready > 0 && p.queue.Len() > 0)
+		(source.Feeding && !source.Measured || early)
 }
 
 // beginTrace says whether a new instance is traced, with mu held. It gives up those

@@ -1,0 +1,16 @@
+package pool
+
+import "time"
+
+const (
+	// A pool of more than smallPool instances has most of an instance in its headroom.
+	smallPool = 2
+	// A pool is still growing for so long after a fork.
+	growthLasts = 500 * time.Millisecond
+)
+
+// KeepsSpare says whether a pool's next clone is worth restoring ahead, to wait frozen. That costs as
+// much as an instance. So it is only for a pool that serves, and is growing or has little headroom.
+func KeepsSpare(ready, starting int, sinceFork time.Duration) bool {
+	return ready > 0 && (ready+starting <= smallPool || sinceFork < growthLasts)
+}
