@@ -80,9 +80,14 @@ func isOwn(thread uint32, page uint64) bool {
 		return false
 	}
 	defer table.Close()
+	return flagsOf(table, page)&(pagePresent|pageOfFile) == pagePresent
+}
+
+// flagsOf returns the last byte of a page's entry in a page table.
+func flagsOf(table *os.File, page uint64) byte {
 	var entry [entryBytes]byte
-	_, _ = table.ReadAt(entry[:], int64(page/pageSize*entryBytes)) // zeros say no
-	return entry[entryBytes-1]&(pagePresent|pageOfFile) == pagePresent
+	_, _ = table.ReadAt(entry[:], int64(page/pageSize*entryBytes)) // zeros say that it is absent
+	return entry[entryBytes-1]
 }
 
 // innerPID returns the number of a thread's process in its own namespace, or 0.
