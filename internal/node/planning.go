@@ -67,6 +67,7 @@ func (l *loop) observe() plan.Observation {
 // obey carries out as much of an order as the node's own resources allow.
 func (l *loop) obey(f *function, order plan.Order) {
 	f.outlook = order.Outlook
+	f.pool.SetRunsInFleet(order.Outlook.FleetReady > 0)
 	l.syncKeep(f)
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
 		l.fetch(f, fetch.Feed)

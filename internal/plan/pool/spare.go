@@ -9,8 +9,8 @@ const (
 	growthLasts = 500 * time.Millisecond
 )
 
-// KeepsSpare says whether a pool's next clone is worth restoring ahead, to wait frozen. That costs as
-// much as an instance. So it is only for a pool that serves, and is growing or has little headroom.
-func KeepsSpare(ready, starting int, sinceFork time.Duration) bool {
-	return ready > 0 && (ready+starting <= smallPool || sinceFork < growthLasts)
+// KeepsSpare says whether a pool's next clone is worth restoring ahead, to wait frozen. That costs as much as an
+// instance. So it is only for a function that runs, here or elsewhere, and a pool that is growing or has little headroom.
+func KeepsSpare(ready, starting int, runsInFleet bool, sinceFork time.Duration) bool {
+	return (ready > 0 || runsInFleet) && (ready+starting <= smallPool || sinceFork < growthLasts)
 }

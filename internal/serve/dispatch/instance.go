@@ -33,6 +33,8 @@ const (
 	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
 )
 
+var errImageGone = errors.New("the image is gone")
+
 // Info describes an instance.
 type Info struct {
 	ID, Function, Snapshot string
@@ -132,10 +134,10 @@ func (p *Pool) fork(source Source) {
 func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	img, unpin, ok := p.node.Acquire(in.snapshot)
 	if !ok {
-		p.end(in, errors.New("the image is gone"))
+		p.end(in, errImageGone)
 		return
 	}
-	defer unpin()
+	defer func() { unpin() }()
 	wholeAtBirth := poll.Closed(img.Whole())
 
 	start, limit, tries := p.node.Runtime.Clone, startLimit, sampleTries
@@ -146,7 +148,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	defer cancel()
 	spec := runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }}
 	if in.ahead != nil {
-		ctx, spec.Hold = in.ahead.ctx, in.ahead.hold
+		ctx, spec.Hold = in.ahead.ctx, p.holdSpare(in.ahead, img, &unpin)
 	}
 	process, err := start(ctx, spec)
 	if err != nil {

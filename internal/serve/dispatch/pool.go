@@ -133,9 +133,10 @@ type Pool struct {
 
 	expectedStart time.Duration // see expectStarts
 
-	spare    *spare    // it holds a right too
-	spareAt  time.Time // none is made before
-	lastFork time.Time
+	spare       *spare    // it holds a right too
+	spareAt     time.Time // none is made before
+	runsInFleet bool
+	lastFork    time.Time
 
 	remixer  pool.Remixer
 	lastMain snapshot.ID // see noteMain

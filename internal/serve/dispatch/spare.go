@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -27,6 +28,13 @@ type spare struct {
 
 var errSpareDropped = errors.New("the spare is not wanted any more")
 
+// SetRunsInFleet says whether any node has a ready instance. It takes effect with the next SetTarget or SetSource.
+func (p *Pool) SetRunsInFleet(runs bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.runsInFleet = runs
+}
+
 // tendSpare makes a spare or gives it up, with mu held.
 func (p *Pool) tendSpare() {
 	if !p.node.Spares {
@@ -35,7 +43,7 @@ func (p *Pool) tendSpare() {
 	switch wanted := p.wantsSpare(); {
 	case p.spare != nil && (!wanted || !p.spare.follows(p.source) || p.node.FreeMemory.Load() < p.node.spares.bytes()):
 		p.spare.cancel(errSpareDropped)
-	case p.spare == nil && wanted && p.starting == 0 && time.Now().After(p.spareAt):
+	case p.spare == nil && wanted && time.Now().After(p.spareAt):
 		p.makeSpare()
 	}
 }
@@ -43,7 +51,7 @@ func (p *Pool) tendSpare() {
 func (p *Pool) wantsSpare() bool {
 	s := p.source
 	return s != nil && s.CostlyForks && s.Whole && !s.Cold && p.node.Automatic && p.canary == nil && p.ctx.Err() == nil &&
-		pool.KeepsSpare(p.ready, p.starting, time.Since(p.lastFork)) && len(p.instances) < p.allowed()
+		pool.KeepsSpare(p.ready, p.starting, p.runsInFleet, time.Since(p.lastFork)) && len(p.instances) < p.allowed()
 }
 
 // follows reports whether the spare is what a fork from that source would be.
@@ -71,8 +79,28 @@ func (p *Pool) makeSpare() {
 	})
 }
 
-// hold is the runtime's CloneSpec.Hold.
-func (s *spare) hold(gone <-chan struct{}) error {
+// holdSpare returns the runtime's CloneSpec.Hold. A frozen spare does not keep its image from being
+// evicted, and dies with it. So it lets go of the image meanwhile, and replaces unpin afterwards.
+func (p *Pool) holdSpare(s *spare, img *image.Image, unpin *func()) func(<-chan struct{}) error {
+	return func(gone <-chan struct{}) error {
+		(*unpin)()
+		*unpin = func() {}
+		if err := s.await(gone); err != nil {
+			return err
+		}
+		again, release, ok := p.node.Acquire(s.snapshot)
+		if ok {
+			*unpin = release
+		}
+		if again != img {
+			return errImageGone
+		}
+		return nil
+	}
+}
+
+// await returns nil once the spare is woken.
+func (s *spare) await(gone <-chan struct{}) error {
 	s.limit.Stop()
 	select {
 	case <-s.woken:

@@ -2,7 +2,9 @@ package dispatch
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -142,6 +144,34 @@ func TestSpareIsTheNextInstance(t *testing.T) {
 		p.SetTarget(4)
 		time.Sleep(2 * exitTime)
 		expectCounts(t, "once a large pool has stopped growing", p, 4, 0)
+	})
+}
+
+func TestIdleHolderKeepsASpareOnlyWhileTheFunctionRunsAndPinsNoImage(t *testing.T) {
+	img := smallImage(t)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFreezer(t, img, 8)
+		var pins atomic.Int64
+		f.node.Acquire = func(snapshot.ID) (*image.Image, func(), bool) {
+			pins.Add(1)
+			return img, func() { pins.Add(-1) }, true
+		}
+		p := New(f.node, "shop")
+		defer p.Shutdown()
+		f.setRights(p, 1)
+		p.SetSource(snapshot.ID{1}, serverSource("shop", 1))
+		for i, step := range []struct {
+			runs          bool
+			ready, spares int
+		}{{false, 0, 0}, {true, 0, 1}, {false, 0, 0}, {true, 0, 1}, {true, 1, 0}} {
+			p.SetRunsInFleet(step.runs)
+			p.SetTarget(step.ready)
+			time.Sleep(time.Second)
+			expectCounts(t, fmt.Sprint("after step ", i), p, step.ready, step.spares)
+			if pins.Load() != int64(step.ready) {
+				t.Errorf("after step %d the image has %d pins", i, pins.Load())
+			}
+		}
 	})
 }
 
