@@ -56,6 +56,7 @@ type Costs struct {
 	// A fork takes Fork until it can run its sample, once it has one of the
 	// Waiting blank processes. Those are started one at a time, each in Spawn.
 	Fork      time.Duration `yaml:"fork"`
+	Wake      time.Duration `yaml:"wake,omitempty"` // the part of Fork that a frozen spare has left
 	Waiting   int           `yaml:"waiting"`
 	Spawn     time.Duration `yaml:"spawn"`
 	ForkCPU   time.Duration `yaml:"fork_cpu"` // the blank process included
@@ -254,11 +255,11 @@ func (c Costs) For(runtime scenario.Runtime) Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	switch runtime {
 	case scenario.RuntimeNode:
-		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 45*ms, 90*ms, 1500*us, 800*us
-		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks = 70, 240, 1, 450
+		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 55*ms, 75*ms, 1500*us, 800*us
+		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 70, 240, 1, 450, 14*ms
 	case scenario.RuntimeJava:
-		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 75*ms, 130*ms, 2500*us, 900*us
-		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks = 130, 420, 4, 600
+		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 130*ms, 155*ms, 2500*us, 900*us
+		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 130, 420, 4, 600, 26*ms
 	default:
 		return c
 	}

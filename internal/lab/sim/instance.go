@@ -63,6 +63,7 @@ func (d *deployment) fork() {
 		d.firstAt = d.now
 	}
 	d.instances = append(d.instances, in)
+	wait := d.wakeSpare(in.image)
 	d.admitInstance(d.fn)
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceStarted, Instance: in.id, Mode: in.mode})
 	if in.image == nil {
@@ -70,8 +71,10 @@ func (d *deployment) fork() {
 		return
 	}
 	in.image.pins++
-	in.wholeAtBirth = in.image.whole
-	d.after(d.cloneTime(), func() {
+	if wait == 0 {
+		wait, in.wholeAtBirth = d.cloneTime(), in.image.whole
+	}
+	d.after(wait, func() {
 		if !in.killed {
 			in.hot = d.fn.costs.HotChunks
 			in.begin(nil)

@@ -49,7 +49,7 @@ type node struct {
 	knownRequests    int // of the ledger's
 	catalogRevision  int64
 	syncing          bool
-	freeRoom         int
+	freeRoom, spares int
 	blanks           map[bool]*blanks // by whether they are for servers
 	cpuAt            time.Duration
 	cpuUsed, idleCPU float64
@@ -350,6 +350,7 @@ func (n *node) kill() {
 	}
 	for _, d := range n.deployments {
 		d.fn.countInstances(n.now-n.zero, -len(d.instances))
+		d.dropSpare()
 	}
 	for len(n.conns) > 0 {
 		n.conns[0].close()

@@ -54,6 +54,8 @@ type deployment struct {
 	queue           []*visit
 	firstAt         time.Duration // when a pool with no instance last began one, or had it ready
 	sweepAt         time.Duration // no queued request's time is up before this
+	spare           *spare
+	lastFork        time.Duration
 	failure         string
 	backoff, forkAt time.Duration
 }
@@ -133,6 +135,7 @@ func (d *deployment) wait() time.Duration { return d.sizer.Wait(d.state()) }
 
 // reconcile forks or retires towards the wanted count.
 func (d *deployment) reconcile() {
+	defer d.tendSpare()
 	want := d.sizer.Want(d.now, d.state())
 	d.setAlarm()
 	if d.mixed() {

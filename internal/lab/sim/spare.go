@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/pool"
+)
+
+// A spare is a pool's next clone, restored ahead. Unlike a real one, it is gone as soon as it is given up.
+type spare struct {
+	image    *image
+	frozenAt time.Duration
+}
+
+func (d *deployment) tendSpare() {
+	if !d.fn.costs.Servers || d.standbyBytes() == 0 || !d.sizer.Automatic {
+		return
+	}
+	var img *image
+	if d.source.whole && !d.cold && len(d.instances) < d.allowed() &&
+		pool.KeepsSpare(d.ready, d.starting, d.outlook.FleetReady > 0, d.now-d.lastFork) {
+		img = d.image(d.source.snapshot)
+	}
+	if d.spare != nil && d.spare.image != img {
+		d.dropSpare()
+	}
+	if d.spare == nil && img != nil && d.spares < d.freeRoom {
+		d.spare = &spare{img, d.now + d.cloneTime() - d.fn.costs.Wake}
+		d.spares++
+		d.admitInstance(d.fn)
+	}
+}
+
+func (d *deployment) dropSpare() {
+	if d.spare != nil {
+		d.spare = nil
+		d.spares--
+		d.fn.countInstances(d.now-d.zero, -1)
+	}
+}
+
+// wakeSpare is for an instance that has just taken its room, and is not counted yet. It returns
+// the time until that can run its sample, or 0 if there is no spare of its image.
+func (d *deployment) wakeSpare(img *image) time.Duration {
+	s := d.spare
+	d.lastFork = d.now
+	d.dropSpare()
+	for i := 0; d.spares > max(d.freeRoom, 0); i++ {
+		d.deployments[i].dropSpare()
+	}
+	if s == nil || s.image != img {
+		return 0
+	}
+	return max(0, s.frozenAt-d.now) + d.fn.costs.Wake + d.compute(d.machine, 0, forkWakes)
+}
