@@ -14,7 +14,7 @@ which events came before it. That needs such a mapping in every checkpoint, and 
 
 **Second reading.** Only read. A wrong byte and the limit of 40% fail the test as before, so the judging is no looser.
 
-**Closed, with the mark.** Each checkpoint gets a mapping of seven inaccessible pages, below all its others. After each batch of events that frees some of the snapshot's pages, the pager registers or unregisters one of them, so that they count in a Gray code.
+**A first fix: the mark.** Each checkpoint gets a mapping of seven inaccessible pages, below all its others. After each batch of events that frees some of the snapshot's pages, the pager registers or unregisters one of them, so that they count in a Gray code.
 Registering is the one change that the kernel allows while an event is on its way, and a fork copies it. When the fork's event comes, the pager probes the child's pages, and drops its doubt of every removal that the count covers.
 
 Each way to fail gives a count that is too low, and so only the old doubt: a code that has wrapped, a child that has already begun to change its memory map, and a checkpoint of release 0.2, which has no such mapping.
@@ -30,3 +30,30 @@ Two other marks were only thought through. Registering the freed range itself in
 
 Unmaps and moves are in doubt as before, since an unmap that is reported may still fail. `TestFuzzedSharedMemoryMatchesItsModel` now has the quarter that its sibling has, in place of 40%.
 `TestChildIsSureOfAPageThatWasFreedBeforeItsFork` is the second row, and fails without the marks.
+
+## That did not close it
+
+A Python server that freed memory and forked on each request still had [0.7 to 13% of its requests fail](../measurements/checks-of-the-0.3-fixes.md). The nodes' events gave the pager's doubt as the reason.
+
+**Cause.** The mark was made after the event had been read, and reading is what lets the freeing thread go. It could empty the pages and fork before the pager ran again.
+The test had hidden this, by sleeping 200 µs between the two. A child that began to change its memory map before its marks were read lost them all, and every unmap near a fork was doubted.
+
+**Fix.**
+
+- The pager reads one event at a time, and marks first, while the thread still waits. A child without that mark has the pages, and one with it may have zeros. No count is left between.
+- A child's marks are read at its first quiet moment, and no fault of its is served before. The count has 16 bits in place of 6.
+- An unmap is doubted only where a mapping may have moved or grown. Anywhere else the child has no mapping that faults.
+
+| One run each, at a load of 30 to 60 on 32 cores | Before | After |
+|---|---|---|
+| Requests that failed: one thread | 17 of 2,400 | 0 of 1,923 |
+| three more threads that free pages | 299 of 2,280 | 0 of 1,674 |
+| three more that unmap | 228 of 2,280 | 0 of 1,800 |
+| Clones killed in `TestServerThatFreesAndForksOnEachRequestIsNeverKilled` | 59 of 60 | 0 of 60 |
+| Clones killed by the fuzzer, shared | about 17% | 11 of 60 |
+
+**What is left.** The fuzzer also calls `mremap` on three threads while a fourth forks, and that still kills as many. Three threads that free memory without pause would keep
+every fault waiting if events were only read singly, so after 1,000 in a row they are read in batches, with the old doubt.
+
+The kernel cannot be asked whether the next message is an event. The pager takes it for one if the descriptor is readable, a change is under way, `fdinfo` shows no waiting fault, and the descriptor
+is readable again. To mislead that, signals would have to withdraw two faults, each between two of those system calls, while a fork and a third event were both overtaken by the removal. That is an argument, and no test has produced it.

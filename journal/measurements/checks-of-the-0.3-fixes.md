@@ -87,5 +87,5 @@ Each was tried once on running nodes. No answer had wrong data. What failed here
   for a new function 11 times. With a whole site kept out, `status` also called the fleet split.
 - **J161.** Copies took 20 to 40 s, so the milder range was not reached. One run lost none of 36,836 requests, and another 230 of 30,744.
 - **J340 is not closed.** A cloned Python server of 200 MB freed snapshot memory and forked on each request. With one thread, 17 of 2,400 requests got 502.
-  With three threads calling `MADV_DONTNEED` or unmapping while one forked, 299 and 228 of 2,280 did. `share_memory: false` did not avoid it. The cause is unknown.
+  With three threads calling `MADV_DONTNEED` or unmapping while one forked, 299 and 228 of 2,280 did. `share_memory: false` did not avoid it. It has [since been fixed](../bugs/bug-j340-unsure-of-shared-memory.md#that-did-not-close-it).
 - **Ignore files do not apply to Go functions.** `//go:embed static/*` shipped and served `static/.env`, though an ignore file listed it.
