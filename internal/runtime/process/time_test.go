@@ -16,7 +16,9 @@ import (
 
 // Each timer is set for so long before the checkpoint that only the snapshot's age
 // can bring it on at once.
-func TestOverdueTimersHaveRunBeforeTheFirstRequest(t *testing.T) { storedAndFrozen(t, runOverdueTimers) }
+func TestOverdueTimersHaveRunBeforeTheFirstRequest(t *testing.T) {
+	storedAndFrozen(t, runOverdueTimers)
+}
 
 // An ageing returns a clone that first runs after so long.
 type ageing func(s *subject, img *image.Image, wait time.Duration) runtime.Instance
