@@ -7,6 +7,7 @@ import { Shop } from './shop.js';
 
 const settings = readSettings(process.env);
 const shop = new Shop(settings);
+const dataVersion = settings.changes.length > 0 ? `,"data_version":${settings.version}` : '';
 const app = Fastify({ bodyLimit: 64 << 20 });
 
 // Keys have 64 bits, which is more than JSON.parse keeps, so they are quoted first.
@@ -47,7 +48,7 @@ app.all('/*', async (request, reply) => {
   }
   reply.type('application/json');
   return `{"order":"${order}","key":${key},"quantity":${quantity},"total_cents":${totalCents},` +
-    `"digest":"${digest}","versions":[${versions}],"receipt":"${receipt}"}\n`;
+    `"digest":"${digest}","versions":[${versions}]${dataVersion},"receipt":"${receipt}"}\n`;
 });
 
 // This stands for the rest of a checkout's work. Timers count whole

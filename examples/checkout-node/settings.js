@@ -25,6 +25,7 @@ export function readSettings(env) {
     writes: number('WRITES', 2),
     seed: BigInt(env.DATA_SEED || 1),
     version: BigInt(env.DATA_VERSION || 1),
+    changes: (env.DATA_CHANGES ?? '').split(' ').filter(Boolean).map(BigInt),
     provider: env.PAYMENTS_URL ? new URL(env.PAYMENTS_URL) : undefined,
     mean,
     sigma: p99 > mean && mean > 0 ? z - Math.sqrt(Math.max(z * z - 2 * Math.log(p99 / mean), 0)) : 0,

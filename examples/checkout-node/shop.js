@@ -36,19 +36,31 @@ function writeTerms(view, at, state) {
   }
 }
 
+// listVersions goes back from the latest version to one that changed every offer, and has no share.
+function listVersions({ seed, version, changes }) {
+  return [undefined, ...changes].reverse().map((share, age) => {
+    const number = wrap(version - BigInt(age));
+    return { share, dataKey: mix(mix(seed) ^ number), versionText: String(number) };
+  });
+}
+
+function changes({ share, dataKey }, i) {
+  return share === undefined || mix(wrap(mix(dataKey ^ BigInt(i)) - 1n)) % 1_000_000n < share;
+}
+
 export class Shop {
   #bySKU = new Map();
 
   constructor(settings) {
-    const { offers, sealWords, seed, version } = (this.settings = settings);
+    const { offers, sealWords } = (this.settings = settings);
     const venues = Array.from({ length: 64 }, (_, i) => ({ name: `Hall ${i}`, feeCents: 100 + 25 * i }));
-    const dataKey = mix(mix(seed) ^ version);
-    const versionText = String(version);
+    const versions = listVersions(settings);
     const buffer = Buffer.alloc(detailBytes + 8);
     const view = new DataView(buffer.buffer);
     for (let n = 0; n < offers; n++) {
       const [first, size] = showOf(settings, n);
       const i = first + (((n - first) * 1_000_003) % size); // a large prime visits every offer of a show once, and scatters neighbours
+      const { dataKey, versionText } = versions.find((version) => changes(version, i));
       const base = mix(dataKey ^ BigInt(i));
       for (let j = 0; j < sealWords; j++) view.setBigUint64(8 * j, mix(wrap(base + BigInt(j))), true);
       writeTerms(view, 8 * sealWords, Number(base & 0x7fffffffn));

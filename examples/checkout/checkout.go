@@ -80,13 +80,13 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	w.Write(o.appendJSON(buffer.AvailableBuffer(), buffer.Bytes()))
+	w.Write(s.appendJSON(buffer.AvailableBuffer(), o, buffer.Bytes()))
 	s.waitUntil(done + o.paying)
 }
 
 // appendJSON is much cheaper than encoding/json. Nothing here needs escaping,
 // since no text comes from the buyer.
-func (o *order) appendJSON(dst, receipt []byte) []byte {
+func (s *shop) appendJSON(dst []byte, o *order, receipt []byte) []byte {
 	dst = append(append(dst, `{"order":"`...), o.Order...)
 	dst = strconv.AppendUint(append(dst, `","key":`...), o.Key, 10)
 	dst = strconv.AppendUint(append(dst, `,"quantity":`...), o.Quantity, 10)
@@ -99,7 +99,11 @@ func (o *order) appendJSON(dst, receipt []byte) []byte {
 		}
 		dst = strconv.AppendUint(dst, version, 10)
 	}
-	dst = append(append(dst, `],"receipt":"`...), receipt...)
+	dst = append(dst, ']')
+	if len(s.changes) > 0 {
+		dst = strconv.AppendUint(append(dst, `,"data_version":`...), s.version, 10)
+	}
+	dst = append(append(dst, `,"receipt":"`...), receipt...)
 	return append(dst, "\"}\n"...)
 }
 

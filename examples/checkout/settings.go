@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -18,6 +19,7 @@ type settings struct {
 	writes      uint64
 	seed        uint64
 	version     uint64
+	changes     []uint64 // offers in a million that each of the latest versions changed
 
 	serviceMillis float64 // the mean
 	serviceSigma  float64 // of its logarithm
@@ -54,6 +56,13 @@ func readSettings(getenv func(string) string) (settings, error) {
 		seed:          whole("DATA_SEED", 1, math.MaxUint64),
 		version:       whole("DATA_VERSION", 1, math.MaxUint64),
 		serviceMillis: real("SERVICE_MS", 0, 600_000),
+	}
+	for field := range strings.FieldsSeq(getenv("DATA_CHANGES")) {
+		share, err := strconv.ParseUint(field, 10, 64)
+		if err != nil {
+			problems = append(problems, errors.New("set DATA_CHANGES to whole numbers with spaces between them"))
+		}
+		s.changes = append(s.changes, share)
 	}
 	s.showOffers = max(uint64(float64(real("WORKING_SET", 1, 1)*float64(s.offers))+0.5), 1)
 	// The Go runtime's part of the heap is not random, so offers make up for it.

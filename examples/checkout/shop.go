@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"text/template"
@@ -48,13 +49,14 @@ func newShop(settings settings) *shop {
 	}
 	// Stepping by a large prime visits every offer of a show once, and scatters neighbours.
 	const step = 1_000_003
-	writer, dataKey := newTermsWriter(), mix(mix(s.seed)^s.version)
+	writer := newTermsWriter()
 	sealBytes := s.sealWords * wordBytes
 	var buffer [detailBytes + wordBytes]byte
 	for n := range s.offers {
 		first, size := s.showOf(n)
 		i := first + (n-first)*step%size
-		base := mix(dataKey ^ i)
+		version := s.versionOf(i)
+		base := s.base(version, i)
 		for j := range s.sealWords {
 			binary.LittleEndian.PutUint64(buffer[j*wordBytes:], mix(base+j))
 		}
@@ -64,13 +66,27 @@ func newShop(settings settings) *shop {
 			sku:        string(appendSKU(buffer[:0], i)),
 			venue:      venues[(base>>32)%venueCount],
 			priceCents: 1500 + base%18500,
-			version:    s.version,
+			version:    version,
 			seal:       details[:sealBytes],
 			terms:      details[sealBytes:],
 		}
 		s.bySKU[o.sku] = o
 	}
 	return s
+}
+
+func (s *shop) base(version, i uint64) uint64 { return mix(mix(mix(s.seed)^version) ^ i) }
+
+// versionOf finds the latest version that changed an offer.
+func (s *shop) versionOf(i uint64) uint64 {
+	version := s.version
+	for _, share := range slices.Backward(s.changes) {
+		if mix(s.base(version, i)-1)%1_000_000 < share {
+			break
+		}
+		version--
+	}
+	return version
 }
 
 func appendSKU(dst []byte, i uint64) []byte {

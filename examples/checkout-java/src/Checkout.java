@@ -21,6 +21,7 @@ import org.eclipse.jetty.server.handler.AbstractHandler;
 public final class Checkout extends AbstractHandler {
     private final Settings settings = new Settings(System.getenv());
     private final Shop shop = new Shop(settings);
+    private final String dataVersion = settings.changes.length == 0 ? "" : ",\"data_version\":" + Long.toUnsignedString(settings.version);
     private final SecureRandom random = new SecureRandom();
     private final Payments payments = settings.paymentsUrl.isEmpty() ? null : new Payments(settings.paymentsUrl);
 
@@ -64,9 +65,9 @@ public final class Checkout extends AbstractHandler {
         String order = HexFormat.of().formatHex(id);
         Shop.Sale sale = shop.sell(key, (int) quantity);
         String answer = """
-                {"order":"%s","key":%s,"quantity":%d,"total_cents":%d,"digest":"%016x","versions":[%s],"receipt":"Order %1$s: %3$d x %s, %4$d cents"}
+                {"order":"%s","key":%s,"quantity":%d,"total_cents":%d,"digest":"%016x","versions":[%s]%s,"receipt":"Order %1$s: %3$d x %s, %4$d cents"}
                 """.formatted(order, Long.toUnsignedString(key), quantity, sale.totalCents(), sale.digest(),
-                sale.versions().stream().map(Long::toUnsignedString).collect(Collectors.joining(",")), sale.venue());
+                sale.versions().stream().map(Long::toUnsignedString).collect(Collectors.joining(",")), dataVersion, sale.venue());
         // This stands for the rest of a checkout's work.
         for (long left; (left = done - System.nanoTime()) > 0; ) {
             LockSupport.parkNanos(left);

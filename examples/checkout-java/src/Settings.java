@@ -1,3 +1,4 @@
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -10,6 +11,8 @@ final class Settings {
 
     final int port, offers, showOffers, randomWords, sealWords, lookups, writes;
     final long seed, version;
+    /** The offers in a million that each of the latest versions changed. */
+    final long[] changes;
     final String paymentsUrl;
     private final double meanMillis, sigma;
 
@@ -27,6 +30,8 @@ final class Settings {
         writes = (int) number(env, "WRITES", 2);
         seed = Long.parseUnsignedLong(env.getOrDefault("DATA_SEED", "1"));
         version = Long.parseUnsignedLong(env.getOrDefault("DATA_VERSION", "1"));
+        changes = Arrays.stream(env.getOrDefault("DATA_CHANGES", "").split(" "))
+                .filter(field -> !field.isEmpty()).mapToLong(Long::parseUnsignedLong).toArray();
         paymentsUrl = env.getOrDefault("PAYMENTS_URL", "");
         meanMillis = number(env, "SERVICE_MS", 0);
         double p99 = number(env, "SERVICE_P99_MS", 0);

@@ -32,19 +32,33 @@ final class Shop {
             venues[i] = new Venue("Hall " + i, 100 + 25 * i);
         }
         var prose = new Prose();
-        long dataKey = mix(mix(settings.seed) ^ settings.version);
         for (long n = 0; n < settings.offers; n++) {
             Show show = showOf(n);
             long i = show.pick((n - show.first) * 1_000_003); // a large prime visits every offer of a show once, and scatters neighbours
-            long base = mix(dataKey ^ i);
+            long version = versionOf(i), base = base(version, i);
             var seal = new long[settings.sealWords];
             for (int j = 0; j < seal.length; j++) {
                 seal[j] = mix(base + j);
             }
             String terms = prose.write(Settings.DETAIL_BYTES - 8 * seal.length, (int) base);
             int price = 1500 + (int) Long.remainderUnsigned(base, 18500);
-            bySku.put(sku(i), new Offer(venues[(int) ((base >>> 32) % 64)], price, settings.version, seal, terms, new AtomicLong()));
+            bySku.put(sku(i), new Offer(venues[(int) ((base >>> 32) % 64)], price, version, seal, terms, new AtomicLong()));
         }
+    }
+
+    private long base(long version, long i) {
+        return mix(mix(mix(settings.seed) ^ version) ^ i);
+    }
+
+    /** Finds the latest version that changed an offer. */
+    private long versionOf(long i) {
+        long version = settings.version;
+        for (int n = settings.changes.length - 1; n >= 0; n--, version--) {
+            if (Long.remainderUnsigned(mix(base(version, i) - 1), 1_000_000) < settings.changes[n]) {
+                break;
+            }
+        }
+        return version;
     }
 
     static long mix(long x) {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/cli/local"
-	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
@@ -73,15 +72,17 @@ type run struct {
 	cpu      host.CPUMeter
 	bare     map[string]int64 // the bytes that each node held before the first deploy
 
+	deployer   *Deployer
+	publishers [][]string         // of each function's first deploy
+	intakes    map[string]*Intake // by node; only fireEvents adds to them during the run
+
 	zero       time.Time      // the scenario's second 0
 	tasks      sync.WaitGroup // everything that goes on beside the load
 	unfinished atomic.Int32   // the tasks that settling waits for
 
-	mu        sync.Mutex // guards the rest
-	published []*apiv1.Function
-	versions  map[string]int // the newest data version of each function
-	faults    faults
-	seen      report.Observations
+	mu     sync.Mutex // guards the rest
+	faults faults
+	seen   report.Observations
 }
 
 // Run returns the report that it has written to o.Out. An error means that
@@ -94,7 +95,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 			return nil, err
 		}
 	}
-	r := &run{Options: o, console: newConsole(o.Progress), versions: map[string]int{}}
+	r := &run{Options: o, console: newConsole(o.Progress), intakes: map[string]*Intake{}}
 	r.seen = report.Observations{Policy: o.Policy.Name, Standby: o.Standby.String(), Testbed: report.OneMachine, Hardware: host.ThisMachine().String()}
 	defer r.cleanUp()
 

@@ -41,8 +41,12 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		t.Run(setting.name+"/no-bug", func(t *testing.T) { requireSound(t, runWith(t, "")) })
 		for _, c := range setting.catches {
 			t.Run(setting.name+"/"+string(c.bug), func(t *testing.T) {
-				if result := runWith(t, c.bug); c.violations(result.Promises) == 0 || result.Err() == nil {
+				result := runWith(t, c.bug)
+				if c.violations(result.Promises) == 0 || result.Err() == nil {
 					t.Errorf("the checker missed it: %+v", result.Promises)
+				}
+				if c.bug == labnode.ExtraSlots && result.Network.PeakLinks == 0 {
+					t.Error("the report shows no links")
 				}
 			})
 		}

@@ -2,9 +2,11 @@ package bench
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -36,12 +38,12 @@ func FindCheckout(hints ...string) (string, error) {
 	return "", errors.New("a run builds " + example + " from forktree's source, and found none; clone the repository and run this from any folder inside it")
 }
 
-// Configure turns the example's manifest into that of a scenario's function.
-func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, dataVersion int) manifest.Function {
+// configure turns the example's manifest into that of a scenario's function.
+func configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, r scenario.Release) manifest.Function {
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
 	fn.Concurrency = f.Concurrency
-	if fn.Runtime == manifest.RuntimeProcess && dataVersion > 1 {
+	if fn.Runtime == manifest.RuntimeProcess && r.Version > 1 && !r.Warmed {
 		fn.WarmupRequests = int(longestWarmup / max(f.Service, time.Millisecond))
 	} else if fn.Runtime == manifest.RuntimeProcess && f.Payment > 0 && fn.WarmupRequests == 0 {
 		const callTime = 2 * time.Millisecond
@@ -60,7 +62,14 @@ func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, 
 		"WORKING_SET":    number(f.ShowShare()),
 		"WRITES":         strconv.Itoa(f.Writes),
 		"DATA_SEED":      strconv.FormatUint(s.DataSeed(f.Name), 10),
-		"DATA_VERSION":   strconv.Itoa(dataVersion),
+		"DATA_VERSION":   strconv.Itoa(r.Version),
 	}
-	return fn
+	changes := s.Changes(f.Name)
+	for version := uint64(r.Version); ; version-- {
+		share, partial := changes[version]
+		if !partial {
+			return fn
+		}
+		fn.Env["DATA_CHANGES"] = strings.TrimSpace(fmt.Sprint(share, " ", fn.Env["DATA_CHANGES"]))
+	}
 }

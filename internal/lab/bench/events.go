@@ -32,7 +32,8 @@ func (r *run) fireEvents(ctx context.Context) {
 		if e.Do == scenario.Scale {
 			r.awaited(func() { r.scale(ctx, e) })
 		} else {
-			r.awaited(func() { r.publish(ctx, e) })
+			r.beginPublish(i, e)
+			r.awaited(func() { r.publish(ctx, i, e) })
 		}
 	}
 }
@@ -79,9 +80,23 @@ func (r *run) scale(ctx context.Context, e scenario.Event) {
 	r.seen.ScaleOuts = append(r.seen.ScaleOuts, outcome)
 }
 
+// beginPublish notes what each node holds, and lets a warmed deploy go on.
+func (r *run) beginPublish(index int, e scenario.Event) {
+	statuses := r.watcher.alive()
+	for node, switches := range r.switches {
+		if r.intakes[node] == nil {
+			r.intakes[node] = new(Intake)
+		}
+		r.intakes[node].Mark(index, statuses[node])
+		if e.Warmed {
+			switches.Turn.Add(1)
+		}
+	}
+}
+
 // publish may rightly fail while nodes do, so a failure is only remarked on.
-func (r *run) publish(ctx context.Context, e scenario.Event) {
-	published, err := r.deploy(ctx, r.Scenario.Functions[r.Scenario.FunctionIndex(e.Function)])
+func (r *run) publish(ctx context.Context, index int, e scenario.Event) {
+	published, err := r.deployer.Publish(ctx, index)
 	if err != nil {
 		r.note("the publish of %s at %v failed: %v", e.Function, e.At, err)
 		return

@@ -17,6 +17,11 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 	}
 	o := r.seen
 	o.Network, o.CPUPct, o.IdleBytes = r.network(s), s.cpuPct, s.idle
+	for _, status := range r.watcher.everyLife() {
+		if intake := r.intakes[status.Name]; intake != nil {
+			intake.Count(status)
+		}
+	}
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range r.Scenario.Functions {
 		o.Functions[f.Name] = r.observeFunction(f.Name, s, verdict.Instances[f.Name])
@@ -30,11 +35,12 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 func (r *run) network(s *samples) report.Network {
 	type place struct{ name, snapshot string }
 	intoSite, outOfNode := map[place]float64{}, map[place]float64{}
-	network := report.Network{Links: s.links, SlowNodes: r.seen.Network.SlowNodes}
+	network := r.seen.Network
+	network.Links = s.links
 	var copied float64
 	for f, bytes := range r.flows() {
 		published, from, to := r.publishedAs(f.snapshot), r.cluster.Node(f.from), r.cluster.Node(f.to)
-		if published == nil || from == nil || to == nil {
+		if published.Snapshot == "" || from == nil || to == nil {
 			continue
 		}
 		images := float64(bytes-s.flows[f]) / float64(published.WireBytes)
@@ -50,28 +56,29 @@ func (r *run) network(s *samples) report.Network {
 	return network
 }
 
-// publishedAs returns nil for a snapshot that no deploy returned.
-func (r *run) publishedAs(snapshot string) *apiv1.Function {
-	for _, f := range r.published {
+// publishedAs returns the zero value for a snapshot that no deploy returned.
+func (r *run) publishedAs(snapshot string) Published {
+	for _, f := range r.deployer.Published() {
 		if f.Snapshot == snapshot {
 			return f
 		}
 	}
-	return nil
+	return Published{}
 }
 
 func (r *run) observeFunction(name string, s *samples, census check.Census) report.FunctionObservations {
 	o := report.FunctionObservations{Executions: s.executions[name], StagedImages: s.staged[name], Instances: census.OverTime(r.zero)}
 	var events []report.LoggedEvent
 	for _, e := range r.watcher.history() {
-		if e.Function == name || r.publishedAs(e.Snapshot).GetName() == name {
+		if e.Function == name || r.publishedAs(e.Snapshot).Function == name {
 			events = append(events, e)
 		}
 	}
 	o.Tree = r.tree(wholeImages(s.statuses, name), events, census)
 	scored := slices.DeleteFunc(events, func(e report.LoggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
 	o.Forks, o.Orphans = report.CountForks(scored), report.CountOrphans(scored)
-	o.Placements = report.ListPlacements(scored)
+	o.Placements, o.CloneMS = report.ListPlacements(scored), report.CloneTimes(scored)
+	o.Published = ObservePublishes(r.Scenario.Releases(name), r.deployer.Published(), slices.Collect(maps.Values(r.intakes)), r.zero)
 	return o
 }
 

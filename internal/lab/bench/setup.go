@@ -14,8 +14,8 @@ import (
 
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/lab/backoffice"
-	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/policy"
@@ -130,6 +130,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 func (r *run) customize(spec *local.NodeSpec) {
 	settings := labnode.Settings{Policy: r.Policy.Name, Switches: r.switchesPath(spec.Name), Bug: r.Bug}
 	settings.DiskMBPerS = r.Scenario.Fleet.DiskMBPerS
+	settings.HoldWarmUps = r.Scenario.WarmsAhead()
 	if r.Policy.Cold {
 		settings.ColdStart = map[string]time.Duration{}
 		for _, f := range r.Scenario.Functions {
@@ -167,52 +168,23 @@ func (r *run) backUpDisks(context.Context) error {
 	return nil
 }
 
-// deployAll gives each function a different first publisher, as far as there are nodes.
-func (r *run) deployAll(ctx context.Context) error {
-	for i, node := range r.Scenario.Fleet.SpreadNodes(len(r.Scenario.Functions)) {
-		f := r.Scenario.Functions[i]
+func (r *run) deployAll(ctx context.Context) (err error) {
+	r.deployer = &Deployer{
+		Scenario: r.Scenario, Policy: r.Policy, Examples: r.examples, Office: r.office, Checker: r.judge.Checker,
+		Client: func(node int) *client.Client { return r.cluster.Client(r.cluster.Nodes[node].Name) },
+	}
+	r.undo = append(r.undo, r.deployer.Close)
+	for _, f := range r.Scenario.Functions {
 		r.console.step("deploying %s, with a heap of %d MB", f.Name, f.HeapMB)
-		if _, err := r.deploy(ctx, f, r.cluster.Nodes[node].Name); err != nil {
-			return fmt.Errorf("deploy %s: %w", f.Name, err)
-		}
 	}
-	return nil
-}
-
-// deploy publishes the function with data that it has not had before.
-func (r *run) deploy(ctx context.Context, f scenario.Function, prefer ...string) (*apiv1.Function, error) {
-	r.mu.Lock()
-	r.versions[f.Name]++
-	version := r.versions[f.Name]
-	r.mu.Unlock()
-
-	fn := Configure(r.examples[f.Runtime].Manifest, r.Scenario, f, version)
-	r.office.Configure(&fn)
-	r.Policy.Configure(&fn)
-	began := time.Now()
-	published, err := r.cluster.Client(prefer...).Deploy(ctx, fn, r.examples[f.Runtime].Artifact, nil)
-	r.judge.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
-	if err != nil {
-		return nil, err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.published = append(r.published, published)
-	return published, nil
-}
-
-// publishers lists each function's, once all are deployed.
-func (r *run) publishers() (publishers [][]string) {
-	for _, f := range r.published {
-		publishers = append(publishers, f.StoredOn)
-	}
-	return publishers
+	r.publishers, err = r.deployer.SetUp(ctx)
+	return err
 }
 
 // slowNodes enters each slow link as a slow_link event that never ends would.
 func (r *run) slowNodes(context.Context) error {
 	mbit := r.Scenario.Fleet.Slow.LinkMbit
-	r.seen.Network.SlowNodes, r.faults.rates = r.Scenario.DrawSlowNodes(r.publishers()), map[string][]float64{}
+	r.seen.Network.SlowNodes, r.faults.rates = r.Scenario.DrawSlowNodes(r.publishers), map[string][]float64{}
 	for _, node := range r.seen.Network.SlowNodes {
 		r.faults.rates[node] = []float64{mbit}
 		if err := r.links.SetNodeRate(node, mbit); err != nil {
@@ -253,7 +225,7 @@ func (r *run) awaitStaging(ctx context.Context) error {
 
 // startInstances pins the starting instances with holds, which handOver releases.
 func (r *run) startInstances(ctx context.Context) error {
-	for i, nodes := range r.Policy.Start(r.Scenario, r.publishers()) {
+	for i, nodes := range r.Policy.Start(r.Scenario, r.publishers) {
 		if len(nodes) == 0 {
 			continue
 		}

@@ -284,9 +284,9 @@ func (r *run) upNodes() []*local.Node {
 func (r *run) fleet(statuses map[string]*apiv1.NodeStatusResponse) fault.Fleet {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	current := map[string]*apiv1.Function{}
-	for _, f := range r.published {
-		current[f.Name] = f
+	current := map[string]Published{}
+	for _, f := range r.deployer.Published() {
+		current[f.Function] = f
 	}
 	var fleet fault.Fleet
 	for site := range r.Scenario.Fleet.Sites {

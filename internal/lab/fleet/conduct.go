@@ -38,16 +38,17 @@ func (m *machine) cluster(prefer int) *client.Client {
 // conductSetUp brings the fleet to the state in which the scenario begins, as
 // bench does, and announces the start.
 func (m *machine) conductSetUp(ctx context.Context) (err error) {
-	if m.examples, err = bench.BuildExamples(ctx, m.Scenario, m.Example, m.office.BuildTags()...); err != nil {
+	if m.deployer.Examples, err = bench.BuildExamples(ctx, m.Scenario, m.Example, m.office.BuildTags()...); err != nil {
 		return err
 	}
-	var publishers [][]string
-	for i, node := range m.Scenario.Fleet.SpreadNodes(len(m.Scenario.Functions)) {
-		published, err := m.deploy(ctx, m.Scenario.Functions[i], node)
-		if err != nil {
-			return fmt.Errorf("deploy %s: %w", m.Scenario.Functions[i].Name, err)
-		}
-		publishers = append(publishers, published.StoredOn)
+	began := time.Now()
+	publishers, err := m.deployer.SetUp(ctx)
+	if err != nil {
+		return err
+	}
+	for _, p := range m.deployer.Published() {
+		took := p.Ended.Sub(began).Round(time.Millisecond)
+		m.Log.Info("deployed", "function", p.Function, "took", took, "wire_mb", p.WireBytes>>20, "on", p.StoredOn)
 	}
 	if m.Policy.Staged {
 		m.awaitRest(ctx, 0, stagingPatience)
@@ -87,29 +88,6 @@ func (m *machine) pin(ctx context.Context, request *apiv1.ScaleRequest) error {
 	}
 }
 
-// deploy publishes the function with data that it has not had before.
-func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*apiv1.Function, error) {
-	m.mu.Lock()
-	m.versions[f.Name]++
-	version := m.versions[f.Name]
-	m.mu.Unlock()
-
-	began := time.Now()
-	fn := bench.Configure(m.examples[f.Runtime].Manifest, m.Scenario, f, version)
-	m.office.Configure(&fn)
-	m.Policy.Configure(&fn)
-	published, err := m.cluster(node).Deploy(ctx, fn, m.examples[f.Runtime].Artifact, nil)
-	m.checker.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
-	if err != nil {
-		return nil, err
-	}
-	m.Log.Info("deployed", "function", f.Name, "took", time.Since(began).Round(time.Millisecond), "wire_mb", published.WireBytes>>20, "on", published.StoredOn)
-	m.update(func(s *Summary) {
-		s.Published = append(s.Published, Published{f.Name, published.Snapshot, published.WireBytes})
-	})
-	return published, nil
-}
-
 // conduct carries out the events that are an operator's actions.
 func (m *machine) conduct(ctx context.Context) {
 	var tasks sync.WaitGroup
@@ -126,13 +104,13 @@ func (m *machine) conduct(ctx context.Context) {
 			}
 		})
 	}
-	for _, e := range m.Scenario.Events {
+	for i, e := range m.Scenario.Events {
 		switch {
 		case e.Do.IsFault() || !m.until(ctx, e.At):
 		case e.Do == scenario.Scale:
 			tasks.Go(func() { m.scale(ctx, cluster, e) })
 		default:
-			tasks.Go(func() { m.publish(ctx, e) })
+			tasks.Go(func() { m.publish(ctx, i, e) })
 		}
 	}
 }
@@ -151,14 +129,35 @@ func (m *machine) scale(ctx context.Context, cluster *client.Client, e scenario.
 }
 
 // publish may rightly fail while nodes do, so a failure is only remarked on.
-func (m *machine) publish(ctx context.Context, e scenario.Event) {
-	published, err := m.deploy(ctx, m.Scenario.Functions[m.Scenario.FunctionIndex(e.Function)], 0)
+func (m *machine) publish(ctx context.Context, index int, e scenario.Event) {
+	published, err := m.deployer.Publish(ctx, index)
 	if err != nil {
 		m.note("the publish of %s at %v failed at %.1f s: %v", e.Function, e.At, m.now().Seconds(), err)
 		return
 	}
 	m.note("the publish of %s at %v ended at %.1f s, as snapshot %.12s on %s",
 		e.Function, e.At, m.now().Seconds(), published.Snapshot, strings.Join(published.StoredOn, " and "))
+}
+
+// beginPublish is every node's part in one: it notes what the node holds, and lets a warmed deploy go on.
+func (m *machine) beginPublish(index int, e scenario.Event) {
+	m.update(func(s *Summary) {
+		if len(m.lives) > 0 {
+			s.Intake.Mark(index, m.lives[len(m.lives)-1].status)
+		}
+	})
+	if e.Warmed {
+		m.switches.Turn.Add(1)
+	}
+}
+
+func (m *machine) followPublishes(ctx context.Context) {
+	since := m.now() // later than 0 after a loss of power
+	for i, e := range m.Scenario.Events {
+		if e.Do == scenario.Publish && e.At >= since && m.until(ctx, e.At) {
+			m.beginPublish(i, e)
+		}
+	}
 }
 
 func scaleOutReport(s check.ScaleOut) report.ScaleOut {

@@ -81,22 +81,21 @@ type machine struct {
 	switches *labnode.Switches
 	checker  *check.Checker
 	office   *backoffice.Office
-	examples bench.Examples // if it conducts
+	deployer *bench.Deployer // used if it conducts
 	cpu      host.CPUMeter
 	bare     int64 // the bytes that the node held before the first deploy
 	clock    fleetClock
 	zero     time.Time // the scenario's second 0, on the monotonic clock
 
-	mu       sync.Mutex // guards the rest
-	summary  Summary
-	lives    []*life
-	versions map[string]int // the newest data version of each function
+	mu      sync.Mutex // guards the rest
+	summary Summary
+	lives   []*life
 }
 
 // Run plays one machine's part, and returns when the run has ended. It leaves
 // no process behind.
 func Run(ctx context.Context, o Options) (*Summary, error) {
-	m := &machine{Options: o, versions: map[string]int{}, clock: fleetClock{born: time.Now()}}
+	m := &machine{Options: o, clock: fleetClock{born: time.Now()}}
 	m.summary = Summary{Policy: o.Policy.Name, Standby: o.Standby.String(), Seed: o.Scenario.Seed, Hardware: host.ThisMachine().String(), Conducted: o.Example != ""}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -109,6 +108,8 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 		return nil, err
 	}
 	defer m.office.Close()
+	m.deployer = &bench.Deployer{Scenario: m.Scenario, Policy: m.Policy, Office: m.office, Checker: m.checker, Client: m.cluster}
+	defer m.deployer.Close()
 	if err := m.serveFleetClock(ctx); err != nil {
 		return nil, err
 	}
@@ -286,6 +287,7 @@ func (m *machine) play(ctx context.Context) error {
 	if m.process != nil {
 		tasks.Go(func() { m.watch(limited) })
 		tasks.Go(func() { m.sampleWindow(limited) })
+		tasks.Go(func() { m.followPublishes(limited) })
 		tasks.Go(func() { m.keepJournal(limited) })
 	}
 	if m.Example != "" {

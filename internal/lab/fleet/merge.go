@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -309,8 +310,10 @@ func (m *merger) function(name string, census check.Census) report.FunctionObser
 			orders[node] = min(at, cmp.Or(orders[node], at))
 		}
 	}
+	var intakes []*bench.Intake
 	for _, one := range m.summaries {
 		f := one.Functions[name]
+		intakes, o.CloneMS = append(intakes, &one.Intake), append(o.CloneMS, f.CloneMS...)
 		o.Executions += one.Executions[name]
 		o.Forks.Local, o.Forks.Lazy, o.Forks.Full = o.Forks.Local+f.Forks.Local, o.Forks.Lazy+f.Forks.Lazy, o.Forks.Full+f.Forks.Full
 		o.Forks.Cold += f.Forks.Cold
@@ -326,6 +329,7 @@ func (m *merger) function(name string, census check.Census) report.FunctionObser
 			o.Tree = append(o.Tree, holder)
 		}
 	}
+	o.Published = bench.ObservePublishes(m.scenario.Releases(name), m.conductor.Published, intakes, start)
 	slices.SortFunc(o.Tree, func(a, b report.Holder) int { return strings.Compare(a.Node, b.Node) })
 	return o
 }

@@ -34,6 +34,7 @@ func (m *machine) nodeArgs() []string {
 	for _, f := range m.Scenario.Functions {
 		settings.ColdStart[f.Name] = f.ColdStart
 	}
+	settings.HoldWarmUps = m.Scenario.WarmsAhead()
 	if m.Profile {
 		settings.Profile = filepath.Join(m.Data, "node.prof")
 	}

@@ -29,10 +29,15 @@ func TestRehearsalOnOneMachine(t *testing.T) {
 	}
 }
 
-func TestRehearsalWithPayments(t *testing.T) {
+func TestRehearsalWithPaymentsAndAWarmedPublish(t *testing.T) {
 	s, _ := quietRun(t)
 	s.Functions[0].Payment = 10 * time.Millisecond
+	s.Events = []scenario.Event{{At: time.Second, Do: scenario.Publish, Function: "checkout", Changed: new(0.5), Warmed: true}}
+	s.Functions[0].Traffic.RPS[1].At = 10 * time.Second
 	result := rehearse(t, s)
+	if p := result.Functions["checkout"].Publishes[0]; p.PublishedS == nil || *p.PublishedS < 0 {
+		t.Errorf("the publish failed, or did not wait for its event: %v", p)
+	}
 	if !strings.Contains(strings.Join(result.Notes, "\n"), "charges were audited") {
 		t.Errorf("no charge was audited: %q", result.Notes)
 	}

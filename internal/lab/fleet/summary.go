@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/backoffice"
+	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/report"
@@ -48,8 +49,9 @@ type Summary struct {
 	Load      *load.Summary      `json:"load,omitempty"`
 	History   check.History      `json:"history"`
 	Earlier   []check.History    `json:"earlier,omitempty"` // up to each loss of power
-	Published []Published        `json:"published,omitempty"`
+	Published []bench.Published  `json:"published,omitempty"`
 	Ledger    *backoffice.Ledger `json:"ledger,omitempty"`
+	Intake    bench.Intake       `json:"intake,omitzero"`
 	Hits      []Hit              `json:"hits,omitempty"`
 	Notes     []string           `json:"notes,omitempty"`
 
@@ -66,13 +68,6 @@ type Summary struct {
 	Executions map[string]int64   `json:"executions,omitempty"`
 	CPUPct     float64            `json:"cpu_pct"`
 	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
-}
-
-// Published is a snapshot that a deploy returned.
-type Published struct {
-	Function  string `json:"function"`
-	Snapshot  string `json:"snapshot"`
-	WireBytes int64  `json:"wire_bytes"`
 }
 
 // A Hit says that the scenario's event of that index struck the machine's node.
@@ -93,6 +88,7 @@ type Flow struct {
 type NodeFunction struct {
 	Forks   report.Forks   `json:"forks"`
 	Orphans report.Orphans `json:"orphans"`
+	CloneMS []float64      `json:"clone_ms,omitempty"`
 
 	Placements []report.Placement `json:"placements,omitempty"` // that the node made as a planner
 	Orders     map[string]float64 `json:"orders,omitempty"`     // the same; see report.Orders
@@ -120,9 +116,14 @@ type Sample struct {
 func (m *machine) summarize(finish func() check.History) {
 	s := &m.summary
 	s.Slow = m.switches.LinkKbit.Load() > 0
+	s.Published = m.deployer.Published()
+	for i := range s.Published {
+		s.Published[i].Ended = m.steady(s.Published[i].Ended)
+	}
 	var events []event.Event
 	for _, l := range m.lives {
 		events = append(events, l.events...)
+		s.Intake.Count(l.status)
 		m.checker.PeakLinks(s.Node, int(l.status.GetDepot().GetPeakSlots()), "the node")
 		for _, t := range l.status.GetDepot().GetTraffic() {
 			s.Flows = append(s.Flows, Flow{t.Snapshot, t.Peer, t.SentBytes, t.ReceivedBytes})
@@ -195,7 +196,7 @@ func (m *machine) observe(function string, events []event.Event) (f NodeFunction
 	}
 	scored := slices.DeleteFunc(own, func(e report.LoggedEvent) bool { return !m.Scenario.Score.Contains(e.Time.Sub(m.summary.Start)) })
 	f.Forks, f.Orphans = report.CountForks(scored), report.CountOrphans(scored)
-	f.Placements = report.ListPlacements(scored)
+	f.Placements, f.CloneMS = report.ListPlacements(scored), report.CloneTimes(scored)
 	return f
 }
 

@@ -39,6 +39,8 @@ type Settings struct {
 	CapLink    bool                     `json:"cap_link,omitempty"`      // traffic with other nodes keeps to Switches.LinkKbit
 	DiskMBPerS float64                  `json:"disk_mb_s,omitempty"`     // reads of cached images keep to this rate
 	Bug        Bug                      `json:"bug,omitempty"`
+
+	HoldWarmUps bool `json:"hold_warm_ups,omitempty"` // see TurnVariable
 }
 
 // Flag returns the settings as one argument of the command line.
@@ -85,7 +87,11 @@ func (s *Settings) Apply(config *node.Config) (err error) {
 	if err := s.applyPolicy(config, switches); err != nil {
 		return err
 	}
-	return s.Bug.plant(config)
+	err = s.Bug.plant(config)
+	if s.HoldWarmUps {
+		holdWarmUps(config, switches)
+	}
+	return err
 }
 
 func (s *Settings) applyPolicy(config *node.Config, switches *Switches) error {

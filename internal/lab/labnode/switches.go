@@ -16,6 +16,7 @@ type Switches struct {
 	Running   atomic.Int32 // above 0 once set-up is over
 	StaleHeat atomic.Int32
 	FillSlots atomic.Int32
+	Turn      atomic.Int32 // with Settings.HoldWarmUps, the latest whose deploy may go on
 	LinkKbit  atomic.Int64 // with Settings.CapLink, the rate each way; 0 is no limit
 }
 

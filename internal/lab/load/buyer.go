@@ -41,6 +41,7 @@ func newFunctions(s *scenario.Scenario) (functions []*function, records []uint64
 	for _, f := range s.Functions {
 		o := oracle.New(oracle.Settings{
 			HeapMB: f.HeapMB, Incompressible: f.Incompressible, WorkingSet: f.WorkingSet, Lookups: f.Lookups, DataSeed: s.DataSeed(f.Name),
+			Changes: s.Changes(f.Name),
 		})
 		functions, records = append(functions, &function{Function: f, oracle: o}), append(records, o.Offers())
 	}
@@ -173,6 +174,9 @@ func (g *generator) score(b *buyer, r *Record) {
 	}
 	latency := r.Done - b.Due
 	g.summary.Tally.Add(b.Function, b.Site, b.Due, latency, outcome)
+	if outcome == report.Good {
+		g.summary.Tally.AddVersion(b.Function, b.Site, b.Due, latency, int(r.MinVersion))
+	}
 	if g.progress.Waiting--; outcome == report.Good && latency <= g.job.Scenario.Deadline {
 		g.progress.Good++
 	} else {

@@ -23,6 +23,8 @@ type Settings struct {
 	WorkingSet     float64 // 0 means 1
 	Lookups        int
 	DataSeed       uint64
+	// Changes gives the offers in a million that a version changed. One that it lacks changed all.
+	Changes map[uint64]uint64
 }
 
 // An Oracle checks the answers of one deployment. It is safe for concurrent use.
@@ -31,6 +33,7 @@ type Oracle struct {
 	show          uint64 // offers in a full show
 	lookups       int
 	seed          uint64
+	changes       map[uint64]uint64
 }
 
 // New returns the oracle for a function deployed with the given settings.
@@ -45,6 +48,7 @@ func New(s Settings) *Oracle {
 		words:   uint64(min(max(words, 1), 256)),
 		lookups: s.Lookups,
 		seed:    s.DataSeed,
+		changes: s.Changes,
 	}
 }
 
@@ -75,7 +79,8 @@ func (r Request) AppendBody(dst []byte, size int) []byte {
 // An Answer is what a response says of itself, right or wrong.
 type Answer struct {
 	OrderID string
-	// MinVersion and MaxVersion span the data versions that the lookups read.
+	// MinVersion and MaxVersion span the data versions that the lookups read. Where
+	// those may rightly differ, both are the version that the answer names.
 	MinVersion, MaxVersion uint64
 }
 
@@ -97,6 +102,11 @@ func (o *Oracle) Check(r Request, body []byte) (Answer, error) {
 	a.OrderID = string(rest[:orderDigits])
 	if a.MinVersion, a.MaxVersion, ok = versionSpan(rest); !ok {
 		return a, fmt.Errorf("%w: no list of versions in %.200q", ErrMalformed, body)
+	}
+	if _, text, named := bytes.Cut(rest, []byte(dataVersion)); named {
+		digits, _, _ := bytes.Cut(text, []byte(","))
+		a.MinVersion, _ = strconv.ParseUint(string(digits), 10, 64) // a bad number fails the comparison
+		a.MaxVersion = a.MinVersion
 	}
 	if a.MinVersion != a.MaxVersion {
 		return a, fmt.Errorf("%w: %d and %d", ErrMixed, a.MinVersion, a.MaxVersion)
@@ -122,6 +132,7 @@ func (o *Oracle) Check(r Request, body []byte) (Answer, error) {
 }
 
 const (
+	dataVersion = `,"data_version":`
 	orderDigits = 32
 	hexDigits   = "0123456789abcdef"
 )
@@ -152,16 +163,18 @@ func (o *Oracle) AppendAnswer(dst []byte, r Request, orderID string, version uin
 }
 
 func (o *Oracle) hall(r Request, version uint64) uint64 {
-	return venue(mix(o.data(version) ^ r.Key%o.offers))
+	base, _ := o.lookUp(r.Key%o.offers, version)
+	return venue(base)
 }
 
 func (o *Oracle) appendAnswer(dst []byte, r Request, orderID string, version, hall uint64) []byte {
-	data := o.data(version)
+	read := make([]uint64, 0, 64) // versions
 	state, offer, cents := mix(r.Key), r.Key%o.offers, uint64(0)
 	from := offer / o.show * o.show
 	to := min(from+o.show, o.offers)
 	for range o.lookups {
-		base := mix(data ^ offer)
+		base, changedIn := o.lookUp(offer, version)
+		read = append(read, changedIn)
 		cents += 1500 + base%18500 + 100 + 25*venue(base)
 		state = mix(state ^ mix(base+state%o.words))
 		offer = from + state%(to-from)
@@ -179,10 +192,14 @@ func (o *Oracle) appendAnswer(dst []byte, r Request, orderID string, version, ha
 	}
 	dst = append(dst, `","versions":[`...)
 	separator := ""
-	for range o.lookups {
-		dst, separator = appendNumber(dst, separator, version), ","
+	for _, changedIn := range read {
+		dst, separator = appendNumber(dst, separator, changedIn), ","
 	}
-	dst = append(append(dst, `],"receipt":"Order `...), orderID...)
+	dst = append(dst, ']')
+	if _, partial := o.changes[version]; partial {
+		dst = appendNumber(dst, dataVersion, version)
+	}
+	dst = append(append(dst, `,"receipt":"Order `...), orderID...)
 	dst = appendNumber(dst, ": ", quantity)
 	dst = appendNumber(dst, " x Hall ", hall)
 	dst = appendNumber(dst, ", ", cents)
@@ -193,8 +210,15 @@ func appendNumber(dst []byte, before string, n uint64) []byte {
 	return strconv.AppendUint(append(dst, before...), n, 10)
 }
 
-// data is the part of an offer's base that all offers of a version share.
-func (o *Oracle) data(version uint64) uint64 { return mix(mix(o.seed) ^ version) }
+// lookUp returns an offer's base in a version of the data, and the version that gave it that.
+func (o *Oracle) lookUp(offer, version uint64) (base, changedIn uint64) {
+	for changedIn = version; ; changedIn-- {
+		base = mix(mix(mix(o.seed)^changedIn) ^ offer)
+		if share, partial := o.changes[changedIn]; !partial || mix(base-1)%1e6 < share {
+			return base, changedIn
+		}
+	}
+}
 
 func venue(base uint64) uint64 { return (base >> 32) % 64 }
 

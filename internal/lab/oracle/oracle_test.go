@@ -107,3 +107,20 @@ func BenchmarkCheck(b *testing.B) {
 		o.Check(r.request, r.body)
 	}
 }
+
+func TestAPartialChangeMustShowInEveryLookup(t *testing.T) {
+	settings := Settings{HeapMB: 20, Lookups: 40, Changes: map[uint64]uint64{2: 500_000}}
+	o, request, order := New(settings), Request{Key: 7, Quantity: 1}, strings.Repeat("a", orderDigits)
+	right := o.AppendAnswer(nil, request, order, 2)
+	if a, err := o.Check(request, right); err != nil || a.MinVersion != 2 || !bytes.Contains(right, []byte("1,2")) {
+		t.Errorf("%s: %+v, %v", right, a, err)
+	}
+	oldOffers := bytes.Replace(o.AppendAnswer(nil, request, order, 1), []byte("]"), []byte("]"+dataVersion+"2"), 1)
+	unnamed := bytes.Replace(right, []byte(dataVersion+"2"), nil, 1)
+	settings.Changes = nil
+	for _, wrong := range [][]byte{oldOffers, unnamed, New(settings).AppendAnswer(nil, request, order, 2)} {
+		if _, err := o.Check(request, wrong); err == nil {
+			t.Errorf("accepted %s", wrong)
+		}
+	}
+}

@@ -28,7 +28,7 @@ type Observations struct {
 	Testbed  Testbed
 	Hardware string // in words
 	// InvalidBecause gives the test bed's own reasons. Build adds a lagging
-	// generator, and each fault in Events that hit nothing.
+	// generator, each fault in Events that hit nothing, and warmed publishes that failed.
 	InvalidBecause []string
 
 	Functions          map[string]FunctionObservations
@@ -54,6 +54,8 @@ type FunctionObservations struct {
 	Orphans      Orphans
 	Placements   []Placement
 	Tree         []Holder
+	CloneMS      []float64                  // see CloneTimes
+	Published    map[int]PublishObservation // by data version
 }
 
 // An InstanceSample is the number of instances from a moment on.
@@ -67,7 +69,7 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 	lag := t.Lag.Quantile(0.99)
 	r := &Report{
 		Scenario: s.Name, Policy: o.Policy, Standby: o.Standby, Seed: s.Seed, Testbed: o.Testbed, Hardware: o.Hardware,
-		InvalidBecause:     invalidBecause(o, lag),
+		InvalidBecause:     invalidBecause(s, o, lag),
 		Sites:              s.Fleet.Sites,
 		DurationS:          s.Duration().Seconds(),
 		ScoreS:             [2]float64{s.Score.From.Seconds(), s.Score.To.Seconds()},
@@ -90,14 +92,15 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 	r.IdleMB, r.IdleNodes = math.Round(ratio(float64(idle)/1e6, float64(len(o.IdleBytes)))), len(o.IdleBytes)
 	var all Counts
 	for i, f := range s.Functions {
-		r.Functions[f.Name] = buildFunction(s, i, t, o.Functions[f.Name])
-		all.add(sum(t.Functions[i].Scored))
+		tally := t.Functions[i].withStaleAsLate(o.Functions[f.Name].Published)
+		r.Functions[f.Name] = buildFunction(s, f, tally, t.Slice, o.Functions[f.Name])
+		all.add(sum(tally.Scored))
 	}
 	r.LostPct = all.LostPct()
 	return r
 }
 
-func invalidBecause(o Observations, lag time.Duration) []string {
+func invalidBecause(s *scenario.Scenario, o Observations, lag time.Duration) []string {
 	reasons := append([]string{}, o.InvalidBecause...)
 	if lag > MaxLag {
 		reasons = append(reasons, fmt.Sprintf("%s %.0f ms behind at p99, and may fall %v", GeneratorFell, millis(lag), MaxLag))
@@ -107,11 +110,19 @@ func invalidBecause(o Observations, lag time.Duration) []string {
 			reasons = append(reasons, fmt.Sprintf("%s of %s at %.4g s %s", e.Do, e.Target, e.AtS, HitNothing))
 		}
 	}
+	faults := slices.ContainsFunc(o.Events, func(e Event) bool { return scenario.Action(e.Do).IsFault() })
+	for _, f := range s.Functions {
+		for _, release := range s.Releases(f.Name) {
+			if _, published := o.Functions[f.Name].Published[release.Version]; release.Warmed && !published && !faults {
+				reasons = append(reasons, fmt.Sprintf("the warmed publish of %s at %v failed, with no fault to explain it", f.Name, release.At))
+			}
+		}
+	}
 	return reasons
 }
 
-func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservations) *Function {
-	spec, tally := s.Functions[index], &t.Functions[index]
+func buildFunction(s *scenario.Scenario, spec scenario.Function, tally *FunctionTally, slice time.Duration,
+	o FunctionObservations) *Function {
 	total := sum(tally.Scored)
 	instanceSeconds, peak := instancesIn(o.Instances, s.Score)
 	f := &Function{
@@ -130,8 +141,10 @@ func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservat
 		TreeDepth:  newForest(o.Tree).depth,
 		WrongInRun: sum(tally.Steps)[Wrong],
 		Quota:      spec.Quota,
-		Timeline:   buildTimeline(tally, t.Slice, s.Duration(), o.Instances),
+		Timeline:   buildTimeline(tally, slice, s.Duration(), o.Instances),
 		Tree:       o.Tree,
+		CloneMS:    median(o.CloneMS),
+		Publishes:  tally.publishes(o.Published),
 	}
 	for second := range slices.Chunk(tally.Scored, stepsPerSecond) {
 		f.WorstSecondLostPct = max(f.WorstSecondLostPct, sum(second).LostPct())

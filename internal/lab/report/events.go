@@ -47,6 +47,16 @@ func CountForks(events []LoggedEvent) Forks {
 	return Forks{Local: byMode["local"], Lazy: byMode["lazy"], Full: byMode["full"], Cold: byMode["cold"]}
 }
 
+// CloneTimes lists the milliseconds that instances took to give their first answer, on nodes that held the image.
+func CloneTimes(events []LoggedEvent) (times []float64) {
+	for _, e := range events {
+		if e.Kind == event.InstanceReady && e.Mode == event.ModeLocal {
+			times = append(times, millis(e.Took))
+		}
+	}
+	return times
+}
+
 // CountOrphans counts a node's image once, however many parents it lost.
 func CountOrphans(events []LoggedEvent) (orphans Orphans) {
 	fate := map[[2]string]event.Kind{}

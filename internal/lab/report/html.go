@@ -16,13 +16,14 @@ import (
 var pageSource string
 
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"percent": percent,
-	"rounded": rounded,
-	"grouped": grouped,
-	"count":   func(n int) string { return grouped(int64(n)) },
-	"number":  func(index int) int { return index + 1 },
-	"isFault": func(do string) bool { return scenario.Action(do).IsFault() },
-	"some":    some,
+	"percent":  percent,
+	"rounded":  rounded,
+	"optional": optional,
+	"grouped":  grouped,
+	"count":    func(n int) string { return grouped(int64(n)) },
+	"number":   func(index int) int { return index + 1 },
+	"isFault":  func(do string) bool { return scenario.Action(do).IsFault() },
+	"some":     some,
 }).Parse(pageSource))
 
 // A page is what page.html is filled from.

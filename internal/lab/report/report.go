@@ -90,6 +90,10 @@ type Function struct {
 	TreeDepth            int     `json:"tree_depth"`
 	Orphans              Orphans `json:"orphans"`
 
+	// CloneMS is the median time from order to first answer, on nodes that held the image. It is nil if there were none.
+	CloneMS   *float64  `json:"clone_ms"`
+	Publishes []Publish `json:"publishes"`
+
 	Prediction *Prediction `json:"prediction,omitempty"`
 	Seconds    []Second    `json:"seconds"`
 

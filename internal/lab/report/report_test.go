@@ -128,13 +128,16 @@ func TestReportHasTheAgreedNames(t *testing.T) {
 		cost_ratio peak_instances executions_per_request staged_images forks local lazy full tree_depth orphans seen rescued
 		killed seconds instances scale_outs function wanted ready outcome took_s automatic_scale_outs count longest_s network
 		peak_links max_images_into_site max_images_out_of_node host cpu_pct generator_lag_p99_ms promises published_twice
-		one_snapshot one_response scale_out_ends quota link_slots standby idle_mb recovered_s copy_cpu_s`) {
+		one_snapshot one_response scale_out_ends quota link_slots standby idle_mb recovered_s copy_cpu_s clone_ms publishes`) {
 		if !bytes.Contains(data, []byte(`"`+name+`":`)) {
 			t.Errorf("report.json has no %s", name)
 		}
 	}
-	if !bytes.Contains(data, []byte(`"capacity_s": null`)) || !bytes.Contains(data, []byte(`"copy_cpu_s": null`)) || bytes.Count(data, []byte("null")) != 2 {
-		t.Error("capacity_s and copy_cpu_s, and nothing else, should be null")
+	unknown := []string{"capacity_s", "copy_cpu_s", "clone_ms"}
+	for _, name := range unknown {
+		if !bytes.Contains(data, []byte(`"`+name+`": null`)) || bytes.Count(data, []byte("null")) != len(unknown) {
+			t.Fatalf("%v, and nothing else, should be null", unknown)
+		}
 	}
 	if again, err := Read(filepath.Join(dir, "report.json")); err != nil || !reflect.DeepEqual(again, r) {
 		t.Errorf("the report changed on disk: %v", err)

@@ -98,6 +98,8 @@ type FunctionTally struct {
 	Sites           []Counts    `json:"sites"`  // scored, by entry site
 	Latency         Histogram   `json:"latency"`
 	LatencyOverTime []Histogram `json:"latency_over_time"`
+
+	Versions *VersionTally `json:"versions,omitempty"` // nil if no event publishes the function
 }
 
 // NewTally returns an empty tally for a run of s.
@@ -108,7 +110,7 @@ func NewTally(s *scenario.Scenario) *Tally {
 		Slice: Step * time.Duration((steps+maxSlices-1)/maxSlices),
 		Lag:   Histogram{Bits: fineBits},
 	}
-	for range s.Functions {
+	for i, f := range s.Functions {
 		t.Functions = append(t.Functions, FunctionTally{
 			Steps:           make([]Counts, steps),
 			Scored:          make([]Counts, spans(s.Score.To-s.Score.From, Step)),
@@ -116,6 +118,11 @@ func NewTally(s *scenario.Scenario) *Tally {
 			Latency:         Histogram{Bits: fineBits},
 			LatencyOverTime: slices.Repeat([]Histogram{{Bits: coarseBits}}, spans(s.Duration(), t.Slice)),
 		})
+		versions := &VersionTally{Answers: map[int]map[int]int64{}, Overdue: map[overdue]int64{}}
+		for _, release := range s.Releases(f.Name) {
+			versions.EventsAt = append(versions.EventsAt, release.At)
+			t.Functions[i].Versions = versions
+		}
 	}
 	return t
 }
@@ -131,7 +138,7 @@ func (t *Tally) Add(function, site int, due, latency time.Duration, outcome Outc
 		outcome = Late
 	}
 	f := &t.Functions[function]
-	step := min(int(due/Step), len(f.Steps)-1)
+	step := f.stepOf(due)
 	f.Steps[step][outcome]++
 	if outcome <= Late {
 		f.LatencyOverTime[uint32(step)/uint32(t.Slice/Step)].Add(latency)
@@ -144,6 +151,8 @@ func (t *Tally) Add(function, site int, due, latency time.Duration, outcome Outc
 		}
 	}
 }
+
+func (f *FunctionTally) stepOf(due time.Duration) int { return min(int(due/Step), len(f.Steps)-1) }
 
 // Merge adds other's counts to t. It refuses, changing nothing, a tally from a
 // different run or a damaged one.
@@ -162,6 +171,9 @@ func (t *Tally) Merge(other *Tally) error {
 		addEach(into.Scored, from.Scored)
 		addEach(into.Sites, from.Sites)
 		into.Latency.merge(from.Latency)
+		if into.Versions != nil {
+			into.Versions.merge(from.Versions)
+		}
 		for slice, h := range from.LatencyOverTime {
 			into.LatencyOverTime[slice].merge(h)
 		}
@@ -171,7 +183,7 @@ func (t *Tally) Merge(other *Tally) error {
 
 func sameShape(a, b FunctionTally) bool {
 	return len(a.Steps) == len(b.Steps) && len(a.Scored) == len(b.Scored) && len(a.Sites) == len(b.Sites) &&
-		b.Latency.valid(fineBits) &&
+		b.Latency.valid(fineBits) && versionsFit(a, b) &&
 		slices.EqualFunc(a.LatencyOverTime, b.LatencyOverTime, func(_, h Histogram) bool { return h.valid(coarseBits) })
 }
 

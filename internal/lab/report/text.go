@@ -31,6 +31,7 @@ func (f *Function) figures() []figure {
 		{"time to capacity", f.capacityText()},
 		{"time to recover", fmt.Sprintf("%.1f s", f.RecoveredS)},
 		{"cost ratio", f.costText()},
+		{"clone: order to first answer", optional(f.CloneMS, " ms")},
 		{"peak instances", grouped(int64(f.PeakInstances))},
 		{"executions a request", fmt.Sprintf("%.3f", f.ExecutionsPerRequest)},
 		{"images held at the start", strconv.Itoa(f.StagedImages)},
@@ -87,9 +88,22 @@ func (r *Report) fleetFigures() []figure {
 		{"most images into a site", fmt.Sprintf("%.2f", r.Network.MaxImagesIntoSite)},
 		{"most images out of a node", fmt.Sprintf("%.2f", r.Network.MaxImagesOutOfNode)},
 		{"most links on a node", strconv.Itoa(r.Network.PeakLinks)},
+		{"CPU an answer: nodes / instances", r.cpuText()},
 		{"host CPU", fmt.Sprintf("%.0f%%", r.Host.CPUPct)},
 		{"generator lag at p99", rounded(r.Host.GeneratorLagP99MS) + " ms"},
 	}
+}
+
+// cpuText divides the scored window's CPU time by its correct answers.
+func (r *Report) cpuText() string {
+	var answers float64
+	for _, f := range r.Functions {
+		answers += float64(f.Good + f.Late)
+	}
+	if answers == 0 || len(r.Host.CPUSeconds) == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f / %.0f µs", 1e6*r.Host.CPUSeconds["nodes"]/answers, 1e6*r.Host.CPUSeconds["instances"]/answers)
 }
 
 // WriteSummary prints the report for a terminal. Its last line is
@@ -106,6 +120,11 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	b.WriteString("\n")
 	for _, s := range r.ScaleOuts {
 		fmt.Fprintf(&b, "scale-out: %s\n", s)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Functions)) {
+		for _, p := range r.Functions[name].Publishes {
+			fmt.Fprintf(&b, "publish: %s %s\n", name, p)
+		}
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(&b, "note: %s\n", note)
@@ -193,6 +212,13 @@ func writeRows(table io.Writer, heading string, titles []string, columns ...[]fi
 		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
+}
+
+func optional(x *float64, unit string) string {
+	if x == nil {
+		return "-"
+	}
+	return rounded(*x) + unit
 }
 
 func percent(x float64) string { return rounded(x) + "%" }

@@ -271,7 +271,7 @@ var eventKeys = map[Action][]string{
 	SlowLink:  {"target", "count", "for_s", "mbit"},
 	StaleHeat: {"target", "count", "for_s"},
 	FillSlots: {"target", "count", "for_s"},
-	Publish:   {"function"},
+	Publish:   {"function", "changed", "warmed"},
 	Scale:     {"function", "instances"},
 }
 
@@ -292,6 +292,10 @@ func parseEvent(v value, s *Scenario) Event {
 	if e.Do == Scale {
 		e.Instances = v.key("instances").required().integer(0, 0, maxInstances)
 	}
+	if changed := v.key("changed"); changed.present() {
+		e.Changed = new(changed.number(1, 0, 1))
+	}
+	e.Warmed = v.key("warmed").boolean()
 	return e
 }
 

@@ -122,6 +122,8 @@ type Event struct {
 	Mbit      float64       // SlowLink
 	Function  string        // Publish and Scale
 	Instances int           // Scale: the total
+	Changed   *float64      // Publish: the share of records that get new data; nil means all
+	Warmed    bool          // Publish: its warm-up is done before the run
 }
 
 // DamagesDisk reports whether a killed node finds its data changed.

@@ -20,6 +20,7 @@ type buyer struct {
 	place    int           // in its node's clients
 	attempts int
 	runs     int
+	version  int // of the data that answered it
 }
 
 // A buyerSet holds buyers in no particular order, and removes one at once.
@@ -126,6 +127,9 @@ func (w *world) attemptEnded(b *buyer, r result) {
 	}
 	f.stepAt(b.Due, b.Site).results[r]++
 	w.tally.Add(b.Function, b.Site, b.Due, latency, outcome)
+	if outcome == report.Good {
+		w.tally.AddVersion(b.Function, b.Site, b.Due, latency, b.version)
+	}
 	w.unscored--
 	if outcome != report.Failed { // after a failure some node may still be working on it
 		w.spareBuyers = append(w.spareBuyers, b)

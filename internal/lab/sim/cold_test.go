@@ -81,7 +81,7 @@ func TestReleaseStartsAReplicaBeforeItEndsOne(t *testing.T) {
 		f := s.functions[0]
 		for range 2 {
 			before := f.published
-			s.publish(f)
+			s.publish(f, false)
 			s.await(t.Context(), time.Minute, func() bool { return f.published != before })
 			f.record.Min = least
 			s.advance(s.now + time.Minute)

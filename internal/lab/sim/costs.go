@@ -112,6 +112,7 @@ type Costs struct {
 
 	Restart   time.Duration `yaml:"restart"`    // until a node asks the catalog for its state
 	PublishMB time.Duration `yaml:"publish_mb"` // to warm, seal and store a megabyte of heap
+	StoreMB   time.Duration `yaml:"store_mb"`   // the same for one that is warm
 
 	Machines Machines `yaml:"machines,omitempty"`
 }
@@ -172,7 +173,7 @@ func FleetCosts() Costs {
 		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6,
 		NoteBytes: 600, NoteCPU: 30 * us,
 		LedgerSync: 2 * ms, LedgerTurn: 200 * us, Election: 1500 * ms,
-		Restart: 500 * ms, PublishMB: 7 * ms,
+		Restart: 500 * ms, PublishMB: 7 * ms, StoreMB: 2 * ms,
 	}
 }
 

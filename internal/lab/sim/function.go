@@ -47,7 +47,11 @@ type snapshot struct {
 	storedOn []string
 
 	// Chunk bytes since the traffic began.
-	intoSite, outOfNode []float64
+	intoSite, intoNode, outOfNode []float64
+
+	// Of one that an event made.
+	heldLast    []*machine // at the event
+	publishedAt time.Duration
 }
 
 func (f *function) newSnapshot() *snapshot {
@@ -56,6 +60,7 @@ func (f *function) newSnapshot() *snapshot {
 	s := &snapshot{
 		imageSize: f.costs.sizeOf(f.Function), id: fmt.Sprint(f.Name, "-", f.versions), version: f.versions, fn: f,
 		intoSite: make([]float64, len(w.sites)), outOfNode: make([]float64, len(w.machines)),
+		intoNode: make([]float64, len(w.machines)),
 	}
 	w.snapshots = append(w.snapshots, s)
 	return s
@@ -101,15 +106,25 @@ func (w *world) copyTime(s *snapshot) time.Duration {
 // no link: the real path has tests of its own. As in Catalog.PublishSince, it is refused
 // once a later one has been published. The catalog refuses it after an earlier one that ended
 // meanwhile too; here it goes on, so that releases can come as fast as a scenario asks.
-func (w *world) publish(f *function) {
+func (w *world) publish(f *function, warmed bool) {
 	n, began := w.firstRunning(), w.now-w.zero
 	failed := func(why string) { w.note("the publish of %s at %v failed: %s", f.Name, began, why) }
 	if n == nil {
+		f.versions++ // each event has its own
 		failed("no node was running")
 		return
 	}
 	s := f.newSnapshot()
-	n.after(time.Duration(f.HeapMB)*w.Costs.PublishMB+w.copyTime(s), func() {
+	for holder := range w.nodes {
+		if img := holder.image(f.published); img != nil && img.whole {
+			s.heldLast = append(s.heldLast, holder.machine)
+		}
+	}
+	eachMB := w.Costs.PublishMB
+	if warmed {
+		eachMB = w.Costs.StoreMB
+	}
+	n.after(time.Duration(f.HeapMB)*eachMB+w.copyTime(s), func() {
 		second := w.secondHome(s, n.machine)
 		if second == nil {
 			failed("no second node could store it")
@@ -127,6 +142,7 @@ func (w *world) publish(f *function) {
 				return
 			}
 			w.note("the publish of %s at %v ended at %.1f s, on %s and %s", f.Name, began, (w.now - w.zero).Seconds(), n.name, second.name)
+			s.publishedAt = w.now
 			w.stageAll()
 		})
 	})

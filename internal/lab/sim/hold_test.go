@@ -153,7 +153,7 @@ func TestScaleRequestCountsNoInstanceThatAReleaseHasEnded(t *testing.T) {
 			}}, forGood)
 		}
 		ask()
-		w.publish(f)
+		w.publish(f, false)
 		w.advance(w.now + 10*time.Second)
 		for n := range w.nodes {
 			if slices.ContainsFunc(n.deployments[0].instances, func(in *instance) bool { return in.snapshot != f.published || in.snapshot == w.snapshots[0] }) {

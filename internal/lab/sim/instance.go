@@ -121,6 +121,7 @@ func (in *instance) begin(v *visit) {
 	d, l := in.pool, in.takeLane()
 	l.job, l.began, l.beganWhole, l.lookups = v, d.now, l.image.whole, d.fn.Lookups
 	if v != nil {
+		v.buyer.version = l.snapshot.version
 		if v.buyer.runs++; v.buyer.runs > 1 {
 			d.broke(&d.seen.Promises.OneResponse, "%s ran a request that had been run before", l.id)
 		}

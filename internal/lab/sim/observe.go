@@ -37,6 +37,7 @@ func (w *world) countTransfer(from, to *machine, s *snapshot, bytes float64) {
 	if from.sentBytes += bytes; w.now < w.zero {
 		return
 	}
+	s.intoNode[to.index] += bytes
 	if s.outOfNode[from.index] += bytes; from.site != to.site {
 		s.intoSite[to.site.index] += bytes
 	}
@@ -143,7 +144,7 @@ func (w *world) report() *report.Report {
 		seen := report.FunctionObservations{Instances: f.census, Executions: f.executions, StagedImages: f.staged, Tree: w.tree(f)}
 		scored := w.scoredEvents(f)
 		seen.Forks, seen.Orphans = report.CountForks(scored), report.CountOrphans(scored)
-		seen.Placements = report.ListPlacements(scored)
+		seen.Placements, seen.CloneMS, seen.Published = report.ListPlacements(scored), report.CloneTimes(scored), w.publishes(f)
 		o.Functions[f.Name] = seen
 		for r, count := range f.results() {
 			if count > 0 && result(r) != answered {
@@ -152,6 +153,23 @@ func (w *world) report() *report.Report {
 		}
 	}
 	return report.Build(w.Scenario, w.tally, o)
+}
+
+func (w *world) publishes(f *function) map[int]report.PublishObservation {
+	observed := map[int]report.PublishObservation{}
+	for _, s := range w.snapshots {
+		if s.fn != f || s.publishedAt == 0 {
+			continue
+		}
+		seen := report.PublishObservation{Ended: s.publishedAt - w.zero}
+		for _, m := range s.heldLast {
+			if bytes := s.intoNode[m.index]; bytes > 0 {
+				seen.WireShares = append(seen.WireShares, bytes/s.wireBytes)
+			}
+		}
+		observed[s.version] = seen
+	}
+	return observed
 }
 
 // scoredEvents are the function's in the scored window.

@@ -18,7 +18,7 @@ func (w *world) fire(index int) {
 	case scenario.Scale:
 		w.scaleEvent(e)
 	case scenario.Publish:
-		w.publish(w.functions[w.Scenario.FunctionIndex(e.Function)])
+		w.publish(w.functions[w.Scenario.FunctionIndex(e.Function)], e.Warmed)
 	default:
 		var victims []fault.Victim
 		victims, done.Note = w.chooseVictims(index, e)
