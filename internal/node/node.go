@@ -23,6 +23,7 @@ import (
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/control/connlimit"
 	"github.com/forktree/forktree/internal/control/fence"
+	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/snapshot"
@@ -196,7 +197,10 @@ func (n *node) openDepot() (*depot.Depot, error) {
 	d, err := depot.Open(depot.Config{
 		Keys: keys, DiskReserve: func() int64 { return catalog.DiskReserve(n.catalogDir(), filepath.Join(n.Dir, "snapshots")) },
 		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, StandbyLimit: n.StandbyLimit, LazyLatency: n.LazyLatency,
-		CacheLimit: n.CacheLimit, Dial: n.dialer(transport.Pages), Holders: n.possibleHolders, Patch: n.patchTo,
+		CacheLimit: n.CacheLimit, Dial: n.dialer(transport.Pages), Holders: n.possibleHolders,
+		Shortcuts: func(id snapshot.ID, unpublished ...snapshot.Manifest) depot.Shortcuts {
+			return publish.Shortcuts(n.catalog.View(), n.Name, id, unpublished)
+		},
 		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})
 	if err != nil {

@@ -71,17 +71,6 @@ func (l *loop) paceImages(f *function) {
 	}
 }
 
-// patchTo finds the patch to a snapshot.
-func (n *node) patchTo(id snapshot.ID) (patch snapshot.Manifest, holders []string) {
-	for _, fn := range n.catalog.View().Functions {
-		if revision, ok := fn.RevisionOf(id); ok {
-			patch, _ = revision.PatchManifest()
-			return patch, revision.Stored
-		}
-	}
-	return snapshot.Manifest{}, nil
-}
-
 // patchesFrom reports whether the main revision's image may yet be made from an older one.
 func (f *function) patchesFrom(id snapshot.ID) bool {
 	return f.record.Patch != nil && f.record.Patch.Base == id && f.copy != plan.Whole && time.Since(f.changedAt) < patchWait

@@ -227,7 +227,13 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 			t.Fatalf("it is stored on %v, and an offer that was not changed went from %d to %d", copies, oldPrices[1], price(spared))
 		}
 	}
+	before := received(t, cluster)
 	sh.run("rollback", "shop", "1")
+	for node, total := range received(t, cluster) {
+		if moved := total - before[node]; moved > int64(*refreshHeapMB)<<20/3 {
+			t.Errorf("going back by two revisions moved %d bytes to %s, and only the chunks that differ should travel", moved, node)
+		}
+	}
 	if got := price(changed[0]); got != oldPrices[0] {
 		t.Errorf("after a rollback the offer costs %d, not %d", got, oldPrices[0])
 	}
@@ -246,7 +252,7 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 		}
 	}
 	sh.run("traffic", "shop", "2=100")
-	if got := price(changed[0]); removed != 4 || got/10_000 != 5 {
+	if got := price(changed[0]); removed != 8 || got/10_000 != 5 { // two refreshes, both ways, on two nodes
 		t.Errorf("with %d copies of patches removed, the offer costs %d", removed, got)
 	}
 }

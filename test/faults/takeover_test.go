@@ -183,15 +183,29 @@ func TestSmallerSideOfASplitIsLoadedAgainAfterEachPause(t *testing.T) {
 	}
 }
 
+// releaseSlowly deploys a revision that takes a node with the first at least so long to copy.
+// Only what is new travels, so the link's rate goes by the data that the revision adds.
+func (r *releaseRig) releaseSlowly(slow string, first *apiv1.Function, copySeconds float64) *apiv1.Function {
+	links := r.links()
+	setRate := func(bytes int64) {
+		if err := links.SetNodeRate(slow, float64(bytes)*8/1e6/copySeconds); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	setRate(first.WireBytes)
+	r.fn.Env["DATA_SEED"], r.fn.Env["HEAP_MB"] = "2", "32"
+	second := r.deploy()
+	setRate(second.WireBytes - first.WireBytes)
+	return second
+}
+
 // The slow node is in the site of the first copy, and the second goes to another site.
 func TestNodeThatRefreshesOutpaceIsNamedAndThenForwards(t *testing.T) {
 	const slow = "s0-n2"
 	r := newReleaseRig(t, fleet(3, 1), 8)
 	first := r.deploy()
 	r.hold(checkout, "s0-n0", slow)
-	r.links().SetNodeRate(slow, float64(first.WireBytes)*8/1e6/300) // five minutes for a copy
-	r.fn.Env["DATA_SEED"] = "2"
-	r.deploy()
+	r.releaseSlowly(slow, first, 300)
 	r.deploy() // so the first is not even kept for a rollback
 	var newest *apiv1.Function
 	for price := range 3 {
@@ -218,9 +232,7 @@ func TestNodeThatRefreshesOutpaceIsNamedAndThenForwards(t *testing.T) {
 func (r *releaseRig) outpace(slow string, copySeconds float64) (first, second *apiv1.Function) {
 	first = r.deploy()
 	r.hold(checkout, "s0-n0", slow)
-	r.links().SetNodeRate(slow, float64(first.WireBytes)*8/1e6/copySeconds)
-	r.fn.Env["DATA_SEED"] = "2"
-	second = r.deploy()
+	second = r.releaseSlowly(slow, first, copySeconds)
 	clustertest.Eventually(r.t, func() error {
 		if !r.hasImage(slow, second) {
 			return fmt.Errorf("%s is not copying revision 2", slow)

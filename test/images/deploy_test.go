@@ -185,22 +185,67 @@ func TestLargeImageIsDeployedAndItsNextRevisionSharesItsFiles(t *testing.T) {
 	}
 	mustContain(t, deploy("first"), "uploading")
 	u.scale(t, "large", 4, "full", "s0-n0", "s0-n1", "s0-n2", "s0-n3")
+	before := u.received(t)
 	deploy("the second, which is longer")
 
-	second := u.function(t, "large")
 	for _, node := range u.Nodes {
 		u.mustServe(t, node, "large/", "the second, which is longer")
 		u.mustServe(t, node, fmt.Sprint("large/piece-", size/2+pieceSize), content[size/2+pieceSize:][:pieceSize])
+	}
+	u.expectReceived(t, before, size/10)
+}
+
+// received returns the bytes of chunks that each node has been sent, those of patches included.
+func (u user) received(t *testing.T) []int64 {
+	totals := make([]int64, len(u.Nodes))
+	for i, node := range u.Nodes {
 		status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
 		must(t, err)
-		var received int64
 		for _, traffic := range status.Depot.Traffic {
-			if traffic.Snapshot == second.Snapshot {
-				received += traffic.ReceivedBytes
-			}
+			totals[i] += traffic.ReceivedBytes
 		}
-		if t.Logf("%s received %d bytes of %d", node.Name, received, second.WireBytes); received > size/10 || received == 0 && !slices.Contains(second.StoredOn, node.Name) {
-			t.Error("that should be only what has changed")
+	}
+	return totals
+}
+
+// expectReceived checks that every node but the one that deployed has been sent something since, and none too much.
+func (u user) expectReceived(t *testing.T, before []int64, most int64) {
+	t.Helper()
+	since := u.received(t)
+	for i := range since {
+		since[i] -= before[i]
+	}
+	slices.Sort(since)
+	if t.Log("the nodes received", since); since[1] == 0 || slices.Max(since) > most {
+		t.Errorf("that should be only what they lacked, which is under %d bytes", most)
+	}
+}
+
+func TestFunctionsShareTheLayersThatTheirImagesHaveInCommon(t *testing.T) {
+	t.Parallel()
+	const size = 40 << 20
+	u := newUserWithStandby(t, local.Config{Sites: []int{4}})
+	common := layer(t, func(out *tar.Writer) error { return debimage.AddText(out, "www/whole", noise(size)) })
+	var before []int64
+	for _, name := range []string{"first", "second"} {
+		before = u.received(t)
+		file := filepath.Join(t.TempDir(), name+".tar")
+		must(t, tarball.WriteToFile(file, nil, site(t, name, common)))
+		u.run(t, "deploy", "--image", file)
+		id := u.function(t, name).Snapshot
+		for _, node := range u.Nodes {
+			clustertest.Eventually(t, func() error {
+				status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+				if !slices.ContainsFunc(status.GetImages(), func(i *apiv1.Image) bool { return i.Snapshot == id && i.Whole }) {
+					return fmt.Errorf("%s does not have %s on standby (%v)", node.Name, name, err)
+				}
+				return nil
+			})
 		}
+	}
+	u.expectReceived(t, before, size/10)
+	u.scale(t, "second", 4, "full", "s0-n0", "s0-n1", "s0-n2", "s0-n3")
+	for _, node := range u.Nodes {
+		u.mustServe(t, node, "second/", "second")
 	}
 }

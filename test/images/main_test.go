@@ -138,8 +138,12 @@ type user struct {
 
 // newUser's nodes copy nothing ahead, so that a fork to a new node has a mode.
 func newUser(t testing.TB, config local.Config) user {
-	processtest.Need(t, "")
 	config.Args = append(config.Args, "--reserve-mb=0")
+	return newUserWithStandby(t, config)
+}
+
+func newUserWithStandby(t testing.TB, config local.Config) user {
+	processtest.Need(t, "")
 	cluster := clustertest.Start(t, config)
 	return user{cluster, []string{"FORKTREE_HOME=" + cluster.Home(), "DOCKER_CONFIG=" + t.TempDir()}}
 }

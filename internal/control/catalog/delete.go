@@ -47,7 +47,7 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 			remains.Previous = append(remains.Previous, Publication{Snapshot: p.Snapshot, Generation: p.Generation})
 		}
 		for _, revision := range f.Revisions() {
-			if patch, ok := revision.PatchManifest(); ok {
+			for _, patch := range revision.Patch.Manifests() {
 				remains.Previous = append(remains.Previous, Publication{Snapshot: patch.ID()})
 			}
 		}

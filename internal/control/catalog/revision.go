@@ -33,32 +33,16 @@ type Revision struct {
 	Percent   int // of the traffic
 }
 
-// A Patch is a shortcut to a snapshot, for nodes that hold the one it
-// was made from. Nothing depends on its being there.
-type Patch struct {
-	Base     snapshot.ID `json:"base"`
-	Manifest []byte      `json:"manifest"` // it is stored and fetched as a small snapshot
-}
-
 // Refreshed reports whether the revision comes from a refresh, and not from a deploy.
 func (r Revision) Refreshed() bool { return r.Code != r.Number }
 
-// BaseOf returns the revision that r was refreshed from, if that is kept. A server's refresh may
-// have no patch to name it. It is then the older one with r's code that was last the main one.
+// BaseOf returns the revision that r was refreshed from, if that is kept. After a renewal of either
+// no patch names it. It is then the older one with r's code that was last the main one.
 func (f Function) BaseOf(r Revision) (Revision, bool) {
-	if r.Patch != nil {
+	if r.Patch != nil && r.Spec.Clone.MaxAge == manifest.Never {
 		return f.RevisionOf(r.Patch.Base)
 	}
 	return f.find(func(base Revision) bool { return base.Code == r.Code && base.Number < r.Number })
-}
-
-// PatchManifest returns the manifest of the revision's patch, if it has one.
-func (r Revision) PatchManifest() (snapshot.Manifest, bool) {
-	if r.Patch == nil {
-		return snapshot.Manifest{}, false
-	}
-	m, err := snapshot.ParseManifest(r.Patch.Manifest)
-	return m, err == nil
 }
 
 // Unreachable words the loss of all the revision's copies, for an operator.

@@ -6,31 +6,39 @@ import (
 	"io"
 	"time"
 
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
+// captured is a snapshot that has its first stored copy.
+type captured struct {
+	snapshot snapshot.Manifest
+	patch    *catalog.Patch // nil if there is nothing to say
+}
+
 // start makes a snapshot from a fresh start, and records that start in fn.
-func (p *Publisher) start(ctx context.Context, fn *manifest.Function, artifact []byte, renewal bool, progress Progress) (
-	snapshot.Manifest, error) {
+func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout catalog.Rollout, artifact []byte, renewal bool,
+	progress Progress) (captured, error) {
 	take := p.config.Runtime.Package
 	if fn.Cloned() {
 		take = p.config.Runtime.Warm
 	}
-	m, err := p.capture(ctx, *fn, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+	c, err := p.capture(ctx, *fn, rollout, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
 		p.mark(fn)
 		fn.Start.Renewal = renewal
 		return take(ctx, *fn, artifact, step)
 	})
 	if err != nil {
-		return snapshot.Manifest{}, err
+		return captured{}, err
 	}
 	select {
-	case fit := <-p.config.Runtime.Fit(m):
+	case fit := <-p.config.Runtime.Fit(c.snapshot):
 		fn.Start.Took, fn.Start.Bytes = fit.Replica.Time, fit.Replica.Bytes
-		return m, nil
+		return c, nil
 	case <-ctx.Done():
-		return snapshot.Manifest{}, ctx.Err()
+		return captured{}, ctx.Err()
 	}
 }
 
@@ -49,26 +57,50 @@ func (p *Publisher) mark(fn *manifest.Function) {
 // A warmUp is a call of the runtime that gives a snapshot's contents.
 type warmUp func(step func(string)) (snapshot.Contents, io.Closer, error)
 
-// capture makes the snapshot, and its first stored copy.
-func (p *Publisher) capture(ctx context.Context, fn manifest.Function, progress Progress, run warmUp) (snapshot.Manifest, error) {
+// capture makes the snapshot, its patches, and their first stored copies.
+func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout catalog.Rollout, progress Progress, run warmUp) (
+	captured, error) {
 	leave, err := p.warmUps.enter(ctx, fn.MemoryLimitBytes, func() { progress("waiting for another deploy on "+p.config.Name, 0, 0) })
 	if err != nil {
-		return snapshot.Manifest{}, err
+		return captured{}, err
 	}
 	defer leave()
 	contents, warm, err := run(func(step string) { progress(step, 0, 0) })
 	if err != nil {
-		return snapshot.Manifest{}, err
+		return captured{}, err
 	}
 	defer warm.Close()
 	p.config.Step(StepWarmed)
 
 	step := "storing the snapshot on " + p.config.Name
 	progress(step, 0, 0)
-	m, err := p.config.Depot.Save(ctx, contents, func(done, total int64) { progress(step, done, total) })
+	former := formerOf(p.config.Catalog.View().Functions[fn.Name], rollout)
+	saved, err := p.config.Depot.SaveAfter(ctx, former, contents, func(done, total int64) { progress(step, done, total) })
 	if err != nil {
-		return snapshot.Manifest{}, fmt.Errorf("%s: %w", step, err)
+		return captured{}, fmt.Errorf("%s: %w", step, err)
 	}
-	p.shelf.adopt(m.ID())
-	return m, nil
+	adopt := func(m *snapshot.Manifest) []byte {
+		if m == nil {
+			return nil
+		}
+		p.shelf.adopt(m.ID())
+		return m.Marshal()
+	}
+	adopt(&saved.Snapshot)
+	patch := &catalog.Patch{Manifest: adopt(saved.Forward), Back: adopt(saved.Back), List: adopt(saved.List)}
+	if len(former.Stored) > 0 {
+		patch.Base = former.Manifest.ID()
+	} else if saved.List == nil {
+		patch = nil
+	}
+	return captured{saved.Snapshot, patch}, nil
+}
+
+// formerOf describes the snapshot that a rollout succeeds. It is zero for a new function.
+func formerOf(fn catalog.Function, rollout catalog.Rollout) depot.Former {
+	r, renewed := fn.RevisionOf(rollout.Renews)
+	if !renewed {
+		r = fn.Revisions()[0]
+	}
+	return depot.Former{Manifest: r.Snapshot, Stored: r.Stored, Kept: !renewed}
 }

@@ -50,7 +50,7 @@ func referred(functions iter.Seq[catalog.Function]) map[snapshot.ID]bool {
 	for fn := range functions {
 		for _, revision := range fn.Revisions() {
 			ids[revision.Snapshot.ID()] = true
-			if patch, ok := revision.PatchManifest(); ok {
+			for _, patch := range fn.PatchesOf(revision) {
 				ids[patch.ID()] = true
 			}
 		}

@@ -57,28 +57,12 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 			return catalog.Function{}, err
 		}
 	}
-	m, err := p.start(ctx, &fn, artifact, false, progress)
+	c, err := p.start(ctx, &fn, rollout, artifact, false, progress)
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	if rollout.Patch, err = p.shareFiles(ctx, p.config.Catalog.View().Functions[fn.Name].Revisions()[0], fn, m); err != nil {
-		return catalog.Function{}, err
-	}
-	return p.release(ctx, fn, m, rollout, progress)
-}
-
-// shareFiles returns a patch with which the nodes that hold a former revision keep the
-// files that its container image has in common with the new one. It is nil if either has none.
-func (p *Publisher) shareFiles(ctx context.Context, former catalog.Revision, fn manifest.Function, m snapshot.Manifest) (*catalog.Patch, error) {
-	if fn.Image == "" || former.Spec.Image == "" {
-		return nil, nil
-	}
-	patch, err := p.config.Depot.SaveList(ctx, former.Snapshot.ID(), m.ID())
-	if err != nil {
-		return nil, fmt.Errorf("storing the list of the snapshot's chunks: %w", err)
-	}
-	p.shelf.adopt(patch.ID())
-	return &catalog.Patch{Base: former.Snapshot.ID(), Manifest: patch.Marshal()}, nil
+	rollout.Patch = c.patch
+	return p.release(ctx, fn, c.snapshot, rollout, progress)
 }
 
 // release publishes a snapshot that has its first stored copy.

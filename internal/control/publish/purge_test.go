@@ -1,27 +1,32 @@
 package publish
 
 import (
+	"crypto/rand"
 	"errors"
 	"testing"
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 func TestDeleteRemovesThePatchOfARevisionThatIsNoLongerKept(t *testing.T) {
 	m := newFleet(t, "a1", "b1")["a1"]
-	base, next := m.deploy(t).Snapshot.ID(), m.save(t)
-	patch, err := m.config.Depot.SaveList(t.Context(), base, next.ID())
-	must(t, err)
-	_, err = m.publish(t.Context(), manifest.NewCloned("shop"), next, catalog.Rollout{Patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}, ignoreProgress)
+	base := m.deploy(t).Snapshot.ID()
+	saveWithList := func() (next, list snapshot.Manifest) {
+		contents := snapshot.Contents{Runtime: manifest.RuntimeWasm, State: []byte(rand.Text()), Layers: []snapshot.Layer{{}}}
+		saved, err := m.config.Depot.SaveAfter(t.Context(), depot.Former{}, contents, nil)
+		must(t, err)
+		return saved.Snapshot, *saved.List
+	}
+	next, patch := saveWithList()
+	_, err := m.publish(t.Context(), manifest.NewCloned("shop"), next, catalog.Rollout{Patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}, ignoreProgress)
 	must(t, err)
 	for range catalog.SparesKept + 1 {
 		m.deploy(t)
 	}
-	// This one is of a deploy that is under way.
-	pending := m.save(t).ID()
-	_, err = m.config.Depot.SaveList(t.Context(), base, pending)
-	must(t, err)
+	saveWithList() // for a deploy that is under way
 
 	must(t, m.config.Catalog.Delete(t.Context(), catalog.Command{}, "shop"))
 	eventually(t, func() error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
@@ -16,7 +17,7 @@ import (
 )
 
 // Refresh is Deploy for a snapshot that is made from the function's main revision: by its
-// refresh hook, with a patch, or else by a fresh start.
+// refresh hook, or else by a fresh start.
 func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
 	if _, err := p.now(ctx); err != nil {
 		return catalog.Function{}, err
@@ -86,7 +87,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 	if err != nil {
 		return catalog.Function{}, fmt.Errorf("reading the function's files from its snapshot: %w", err)
 	}
-	m, err := p.start(ctx, &r.Spec, artifact, rollout.Renews != snapshot.ID{}, progress)
+	c, err := p.start(ctx, &r.Spec, rollout, artifact, rollout.Renews != snapshot.ID{}, progress)
 	if _, refused := errors.AsType[preflight.Finding](err); refused && r.Spec.Clone.Mode == manifest.CloneImplied {
 		// Its manifest cannot be amended here, and must not keep it on a former password or on old prices.
 		warning := fmt.Sprintf("revision %d was cloned before `clone:` existed, and does not meet its rules, so it now runs as replicas. "+
@@ -94,15 +95,13 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 		p.config.Log.Warn(warning, "function", r.Spec.Name)
 		runtime.Warner(func(step string) { progress(step, 0, 0) })(warning)
 		r.Spec.Clone = manifest.Cloning{Mode: manifest.CloneRefused}
-		m, err = p.start(ctx, &r.Spec, artifact, false, progress)
+		c, err = p.start(ctx, &r.Spec, rollout, artifact, false, progress)
 	}
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	if rollout.Patch, err = p.shareFiles(ctx, r, r.Spec, m); err != nil {
-		return catalog.Function{}, err
-	}
-	return p.release(ctx, r.Spec, m, rollout, progress)
+	rollout.Patch = c.patch
+	return p.release(ctx, r.Spec, c.snapshot, rollout, progress)
 }
 
 // runHook publishes what the refresh hook makes of a revision.
@@ -116,20 +115,14 @@ func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byt
 		return catalog.Function{}, err
 	}
 	defer unpin()
-	m, err := p.capture(ctx, r.Spec, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+	c, err := p.capture(ctx, r.Spec, rollout, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
 		return refresher.Refresh(ctx, r.Spec, base, input, step)
 	})
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	progress("finding what changed", 0, 0)
-	patch, err := p.config.Depot.SavePatch(ctx, base, m.ID())
-	if err != nil {
-		return catalog.Function{}, fmt.Errorf("storing the patch: %w", err)
-	}
-	p.shelf.adopt(patch.ID())
-	rollout.Patch = &catalog.Patch{Base: base.ID(), Manifest: patch.Marshal()}
-	return p.release(ctx, r.Spec, m, rollout, progress)
+	rollout.Patch = c.patch
+	return p.release(ctx, r.Spec, c.snapshot, rollout, progress)
 }
 
 // load returns a revision's image, whole and pinned.
@@ -155,22 +148,28 @@ func (p *Publisher) load(ctx context.Context, r catalog.Revision, progress Progr
 }
 
 // storeSecond has a new snapshot stored on two nodes, and names them. If that has a patch, it prefers a
-// node that stores the base, and sends the patch ahead.
+// node that stores the base, and sends the patches ahead.
 func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) ([]string, error) {
 	// Nothing refers to them yet, and the transfer may outlast the grace period.
 	defer p.shelf.pin(m.ID())()
-	patch, patched := catalog.Revision{Patch: rollout.Patch}.PatchManifest()
-	if patched {
+	patches := rollout.Patch.Manifests()
+	for _, patch := range patches {
 		defer p.shelf.pin(patch.ID())()
 	}
 	var base catalog.Revision
-	if rollout.Patch != nil {
+	if len(patches) > 0 {
 		base, _ = p.config.Catalog.View().Functions[function].RevisionOf(rollout.Patch.Base)
 	}
 	return p.storeTwice(ctx, m, func(ctx context.Context, node string) {
 		progress("storing a second copy on "+node, 0, 0)
-		if patched {
-			_ = p.storeOn(ctx, node, patch) // without it, the whole snapshot travels
+		var sending sync.WaitGroup
+		for _, patch := range patches {
+			sending.Go(func() {
+				var err error // without a patch, more of a snapshot travels
+				defer p.survive("a copy to "+node, &err)
+				err = p.storeOn(ctx, node, patch)
+			})
 		}
+		sending.Wait()
 	}, base.Stored...)
 }

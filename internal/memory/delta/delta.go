@@ -1,20 +1,21 @@
 // Package delta describes a block of bytes by what it has in common with a base.
 //
-// Two starts of a server build the same objects at other addresses. So a block is made of
-// runs that are copied from anywhere in the base, and then has amounts added to some of
-// its words. Pointers to objects that have moved together differ by the same amount, so
-// those corrections compress to little.
+// Two starts of a server build the same objects at other addresses, so they have few pages
+// in common, but long runs of bytes. Each block is encoded by itself against the whole
+// base. So blocks can be made in any order, on any number of cores.
 //
-// A delta is one zstd frame of
+// A delta is two zstd frames, one after the other. Unpacked, they are
 //
-//	number of runs | runs | corrections
-//	run:        number of new bytes | those bytes | number of copied bytes | change of shift
-//	correction: words to skip | amount (4 bytes)
+//	length of the runs (4 bytes) | runs
+//	the bytes that the base does not supply, as subtractNeighbours leaves them
 //
-// All numbers but the amount are varints. A shift is an offset in the base less one in the block.
+// and a run is three varints: how many of those bytes come first, how many are then copied,
+// and how far the copy's shift is from the one before. A shift is an offset in the base less
+// the offset in the block.
 package delta
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"sync"
@@ -26,17 +27,68 @@ import (
 const MaxBlock = 64 << 10
 
 const (
-	wordSize = 4
-	// maxScript bounds a delta before it is compressed.
-	maxScript = 2 * MaxBlock
+	lengthSize = 4
+	// maxScript bounds an unpacked delta. A run is always shorter than what it copies.
+	maxScript = lengthSize + MaxBlock
 )
+
+// A Run is a stretch of a block that the base has too.
+type Run struct {
+	At, Length int // in the block
+	From       int // in the base
+}
+
+func (r Run) end() int   { return r.At + r.Length }
+func (r Run) shift() int { return r.From - r.At }
+
+// Within returns the part of the run that lies between two offsets of the block. Its length may be 0 or less.
+func (r Run) Within(start, end int) Run {
+	start, end = max(start, r.At), min(end, r.end())
+	return Run{At: start, Length: end - start, From: start + r.shift()}
+}
+
+type encoder struct {
+	zstd                *zstd.Encoder
+	runs, fresh, packed []byte
+}
+
+var encoders = sync.Pool{New: func() any {
+	z, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), // the options are valid
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxBlock), zstd.WithAllLitEntropyCompression(true))
+	return &encoder{zstd: z}
+}}
+
+// Encode returns a block's delta. The runs must be sorted by At, and may overlap.
+func Encode(block []byte, runs []Run) []byte {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.runs, e.fresh = append(e.runs[:0], make([]byte, lengthSize)...), e.fresh[:0]
+	done, shift := 0, 0
+	for _, r := range runs {
+		// Only whole words are copied, so that those which are left stay in step.
+		r = r.Within(max(done, (r.At+wordSize-1)/wordSize*wordSize), r.end()/wordSize*wordSize)
+		if r.Length < minRun-wordSize {
+			continue
+		}
+		e.fresh = append(e.fresh, block[done:r.At]...)
+		for _, number := range [...]int{r.At - done, r.Length, r.shift() - shift} {
+			e.runs = binary.AppendVarint(e.runs, int64(number))
+		}
+		done, shift = r.end(), r.shift()
+	}
+	e.fresh = append(e.fresh, block[done:]...)
+	subtractNeighbours(e.fresh)
+	binary.BigEndian.PutUint32(e.runs, uint32(len(e.runs)-lengthSize))
+	e.packed = e.zstd.EncodeAll(e.fresh, e.zstd.EncodeAll(e.runs, e.packed[:0]))
+	return bytes.Clone(e.packed)
+}
 
 // ErrCorrupt is the error for a delta that does not fit its base or its block.
 var ErrCorrupt = errors.New("the delta is corrupt")
 
 type decoder struct {
 	zstd   *zstd.Decoder
-	script [maxScript]byte
+	script [2 * MaxBlock]byte // zstd is quickest with room to spare
 }
 
 var decoders = sync.Pool{New: func() any {
@@ -50,72 +102,39 @@ func Apply(block, base, delta []byte) error {
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
 	script, err := d.zstd.DecodeAll(delta, d.script[:0])
-	if err != nil {
+	if err != nil || len(script) < lengthSize {
 		return ErrCorrupt
 	}
-	r := reader{rest: script}
-	if !r.copyRuns(block, base) || !r.correct(block) {
+	length, script := int(binary.BigEndian.Uint32(script)), script[lengthSize:]
+	if length > len(script) {
 		return ErrCorrupt
 	}
+	runs, fresh := script[:length], script[length:]
+	addNeighbours(fresh)
+	at, shift := 0, 0
+	for len(runs) > 0 {
+		var numbers [3]int
+		for i := range numbers {
+			number, size := binary.Varint(runs)
+			if size <= 0 {
+				return ErrCorrupt
+			}
+			numbers[i], runs = int(number), runs[size:]
+		}
+		before, copied := numbers[0], numbers[1]
+		shift += numbers[2]
+		if !within(fresh, 0, before) || !within(block, at+before, copied) || !within(base, at+before+shift, copied) {
+			return ErrCorrupt
+		}
+		at += copy(block[at:], fresh[:before])
+		at += copy(block[at:], base[at+shift:][:copied])
+		fresh = fresh[before:]
+	}
+	if at+len(fresh) != len(block) {
+		return ErrCorrupt
+	}
+	copy(block[at:], fresh)
 	return nil
 }
 
-// A reader goes through a script. Once it is bad, it gives only zeros.
-type reader struct {
-	rest []byte
-	bad  bool
-}
-
-// number reads one that may be at most limit.
-func (r *reader) number(limit int) int {
-	value, size := binary.Uvarint(r.rest)
-	if r.bad || size <= 0 || limit < 0 || value > uint64(limit) {
-		r.bad = true
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return int(value)
-}
-
-func (r *reader) copyRuns(block, base []byte) bool {
-	at, shift := 0, 0
-	for range r.number(len(block)) {
-		fresh := r.number(len(block) - at)
-		if fresh > len(r.rest) {
-			return false
-		}
-		at += copy(block[at:], r.rest[:fresh])
-		r.rest = r.rest[fresh:]
-
-		copied := r.number(len(block) - at)
-		change, size := binary.Varint(r.rest)
-		if size <= 0 {
-			return false
-		}
-		r.rest, shift = r.rest[size:], shift+int(change)
-		if copied == 0 {
-			continue
-		}
-		if at+shift < 0 || at+shift > len(base)-copied {
-			return false
-		}
-		at += copy(block[at:], base[at+shift:][:copied])
-	}
-	return !r.bad && at == len(block)
-}
-
-func (r *reader) correct(block []byte) bool {
-	for rest := r.rest; len(rest) > 0; {
-		skip, size := binary.Uvarint(rest)
-		if size <= 0 || len(rest) < size+wordSize || skip >= uint64(len(block)/wordSize) {
-			return false
-		}
-		block = block[skip*wordSize:]
-		binary.LittleEndian.PutUint32(block, word(block, 0)+word(rest, size))
-		block, rest = block[wordSize:], rest[size+wordSize:]
-	}
-	return true
-}
-
-func word(b []byte, at int) uint32 { return binary.LittleEndian.Uint32(b[at:]) }
-func long(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) }
+func within(b []byte, at, length int) bool { return at >= 0 && length >= 0 && at <= len(b)-length }

@@ -62,9 +62,8 @@ type Config struct {
 	// Holders lists everyone worth asking when a feed runs out, best first.
 	Holders func(snapshot.ID) []string
 
-	// Patch, if set, returns the manifest of a patch that leads to a snapshot,
-	// and who stores it. The zero manifest means that there is none.
-	Patch func(snapshot.ID) (patch snapshot.Manifest, holders []string)
+	// Shortcuts, if set, says how a snapshot may be made from others. It includes any patches that it is given.
+	Shortcuts func(id snapshot.ID, stored ...snapshot.Manifest) Shortcuts
 
 	// Changed says that an image appeared, became startable or whole, changed
 	// parent or went away, or that Stored changed.
@@ -108,6 +107,8 @@ type Depot struct {
 	damaged  map[snapshot.ID]snapshot.Bitmap // the intact chunks of bad copies that wait for the rest
 	stranded map[snapshot.ID]bool            // the last fetch found no holder
 	writing  map[snapshot.ID]chan struct{}   // see lockCopy
+	patches  map[snapshot.ID]*heldPatch
+	scratch  int64 // bytes of scratch images
 	reserved int64
 	overrun  int64
 	expected image.Size
@@ -135,13 +136,13 @@ func Open(config Config) (*Depot, error) {
 	d := &Depot{
 		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
 		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
-		damaged: map[snapshot.ID]snapshot.Bitmap{}, stranded: map[snapshot.ID]bool{},
+		damaged: map[snapshot.ID]snapshot.Bitmap{}, stranded: map[snapshot.ID]bool{}, patches: map[snapshot.ID]*heldPatch{},
 	}
 	d.client = &link.Client{
 		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,
 		LazyLatency: config.LazyLatency, Patient: config.Hooks.HoldStream != nil,
 	}
-	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.HoldStream, Client: d.client}
+	d.server = &link.Server{Slots: d.slots, Find: d.findOrRelay, Hold: config.Hooks.HoldStream, Client: d.client}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	d.reserve = reserve.New(d.ctx, config.Log)
 	d.openCache()

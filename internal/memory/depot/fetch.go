@@ -16,7 +16,6 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/sys/cores"
-	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -42,6 +41,14 @@ func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
 	return err
 }
 
+// FetchSuccessor is Fetch for a function that has another image here to go on with.
+// It overwrites no image, and evicts none unless the memory limit demands it.
+func (d *Depot) FetchSuccessor(m snapshot.Manifest, feed source.Feed) error {
+	feed.Lazy = nil
+	_, err := d.fetch(order{manifest: m, feed: feed, successor: true})
+	return err
+}
+
 var errStranded = errors.New("the node's last copy of this image found no holder, so clones wait until it is whole")
 
 // refuseLazy says why clones may not start before an image is whole, or returns nil.
@@ -59,14 +66,17 @@ func (d *Depot) refuseLazy(id snapshot.ID) error {
 
 // An order asks for an image.
 type order struct {
-	manifest snapshot.Manifest
-	feed     source.Feed
-	standby  bool
-	preload  bool
+	manifest  snapshot.Manifest
+	feed      source.Feed
+	standby   bool
+	preload   bool
+	successor bool // see FetchSuccessor
 
-	patch        snapshot.Manifest // zero if none leads to the snapshot
-	patchHolders []string
+	shortcuts Shortcuts
 }
+
+// hurried reports whether requests may be waiting for the image.
+func (o order) hurried() bool { return !o.standby && !o.preload && !o.successor }
 
 func (d *Depot) fetch(o order) (changed bool, err error) {
 	if len(o.feed.Stripes) > source.MaxStripes {
@@ -76,8 +86,8 @@ func (d *Depot) fetch(o order) (changed bool, err error) {
 		return false, err
 	}
 	id := o.manifest.ID()
-	if d.config.Patch != nil && !d.cache.Has(id) {
-		o.patch, o.patchHolders = d.config.Patch(id)
+	if d.config.Shortcuts != nil && !d.cache.Has(id) {
+		o.shortcuts = d.config.Shortcuts(id)
 	}
 	var evicted []eviction
 	d.mu.Lock()
@@ -164,17 +174,14 @@ func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
 	ctx, e.stop = context.WithCancel(d.ctx)
 	d.images[id] = e
 	d.touchLocked(e)
-	base := d.baseLocked(o)
-	if base != nil {
-		base.feeding++
-	}
-	e.slowed = o.standby || base != nil
-	d.running.Go(func() { d.fill(ctx, e, o, stored, base) })
+	short := d.pinShortcutLocked(o)
+	e.slowed, e.patches = o.standby || short != nil, o.shortcuts.Patches
+	d.running.Go(func() { d.fill(ctx, e, o, stored, short) })
 	return evicted, nil
 }
 
-// fill sees an image through to being whole or lost. stored and base may be nil.
-func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy, base *entry) {
+// fill sees an image through to being whole or lost. stored and short may be nil.
+func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy, short *shortcut) {
 	defer e.stop()
 	defer cores.Hold()()
 	img, feed := e.image, o.feed
@@ -204,13 +211,10 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error { return load(ctx, img, file) })
 		d.condemn(stored, err)
 	}
-	if base != nil {
-		if err != nil {
-			d.applyPatch(ctx, o.patch, o.patchHolders, base.image, o.manifest, img)
-		}
-		if d.unpin(base, &base.feeding); poll.Closed(img.Whole()) {
-			err = nil
-		}
+	if short != nil && err == nil {
+		d.unpinShortcut(short)
+	} else if short != nil && d.patchImage(ctx, short, o, img) {
+		err = nil
 	}
 	if err != nil && ctx.Err() == nil && img.Err() == nil {
 		err = d.loadOrDownload(ctx, e, feed)

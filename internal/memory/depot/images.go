@@ -43,6 +43,7 @@ type entry struct {
 	took   time.Duration // to become whole, unless it was slowed
 
 	feed       source.Feed // the latest advice
+	patches    []Patch     // that lead to it
 	lazy       bool        // faults have, or had, a fast way to be resolved
 	lazyParent string      // the latest that granted a link
 	orphans    int         // streams and links that are looking for a parent
@@ -256,7 +257,7 @@ func (d *Depot) tidyAndUnlock() {
 // memoryLocked returns what is free under the limit, which may be less than
 // nothing, and what evicting every idle image would add.
 func (d *Depot) memoryLocked() (free, idle int64) {
-	free = cmp.Or(d.config.MemoryLimit, unlimited) - d.reserved - d.overrun
+	free = cmp.Or(d.config.MemoryLimit, unlimited) - d.reserved - d.overrun - d.scratch
 	for _, e := range d.images {
 		free -= e.footprint()
 		if e.idle() {

@@ -155,20 +155,7 @@ func TestRefreshIsPatchedIfBothFitAndElseOverwritesItsBase(t *testing.T) {
 			base, baseImage := f.manifest, publisher.fetch(from())
 			f.awaitWhole(baseImage)
 			f.memory[5<<20]++
-			var err error
-			f.manifest, err = publisher.Save(t.Context(), f.contents, nil)
-			check(t, err)
-			patch, err := publisher.SavePatch(t.Context(), baseImage, f.manifest.ID())
-			check(t, err)
-
-			n := f.start("a2", roomFor(fit, base), func(c *Config) {
-				c.Patch = func(id snapshot.ID) (snapshot.Manifest, []string) {
-					if id == base.ID() {
-						return snapshot.Manifest{}, nil
-					}
-					return patch, []string{"a1"}
-				}
-			})
+			n := f.start("a2", roomFor(fit, base), f.publishAfter(publisher, base))
 			n.rank(base)
 			before := n.standBy(base, "a1")
 			n.rank(f.manifest, base)

@@ -3,130 +3,197 @@ package depot
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/link"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// patchPatience is how long a patch is waited for before the whole image is
-// fetched instead.
-const patchPatience = 5 * time.Second
+const (
+	// patchHeadStart is how long a copy that requests wait for gives its patch to arrive,
+	// before it fetches chunks as well.
+	patchHeadStart = 50 * time.Millisecond
 
-// SavePatch stores the patch from an image to a snapshot that is stored here.
-// A node that stores the patch will Replicate that snapshot with it, if it can.
-func (d *Depot) SavePatch(ctx context.Context, base *image.Image, next snapshot.ID) (snapshot.Manifest, error) {
-	return d.savePatch(ctx, next, func(file *snapshot.File) (snapshot.Contents, error) { return snapshot.Diff(ctx, base, file) })
+	// listShare bounds a patch that is fetched for its list alone, as a fraction of its snapshot.
+	listShare = 32
+)
+
+// Shortcuts are the ways to make a snapshot's chunks from those of others.
+type Shortcuts struct {
+	Patches []Patch // that lead to it, the smallest first
+	Shares  []Share
 }
 
-// SaveList is SavePatch for a base that need not be here, and of which only whole chunks are of use.
-func (d *Depot) SaveList(ctx context.Context, base, next snapshot.ID) (snapshot.Manifest, error) {
-	return d.savePatch(ctx, next, func(file *snapshot.File) (snapshot.Contents, error) { return snapshot.List(ctx, base, file) })
+// A Patch is stored as a small snapshot on some nodes. Nothing depends on its being there.
+type Patch struct {
+	Manifest snapshot.Manifest
+	Stored   []string
 }
 
-func (d *Depot) savePatch(ctx context.Context, next snapshot.ID, makePatch func(*snapshot.File) (snapshot.Contents, error)) (snapshot.Manifest, error) {
-	defer cores.Hold()()
-	file, err := d.store.Open(next)
-	if err != nil {
-		return snapshot.Manifest{}, err
-	}
-	defer file.Close()
-	patch, err := makePatch(file)
-	if err != nil {
-		return snapshot.Manifest{}, err
-	}
-	return d.Save(ctx, patch, nil)
+// A Share is the chunks of another snapshot that may be reused. What is reused shows in
+// a copy's time and bytes, so a Share must hold nothing that the snapshot's deployer may not know.
+type Share struct {
+	ID     snapshot.ID
+	Chunks snapshot.Range
 }
 
-// baseLocked returns the whole image that an order's patch starts from, or nil.
-func (d *Depot) baseLocked(o order) *entry {
-	id, _, ok := o.patch.PatchEnds()
-	if e := d.images[id]; ok && e != nil && e.image.Err() == nil && poll.Closed(e.image.Whole()) {
+// A shortcut is the one way that a node takes.
+type shortcut struct {
+	patch      Patch
+	base       *entry // nil unless the patch's base is in memory
+	baseOnDisk bool
+	shares     []heldShare // the base's among them
+}
+
+type heldShare struct {
+	*entry
+	chunks snapshot.Range
+}
+
+func allOf(m snapshot.Manifest) snapshot.Range { return snapshot.Range{End: m.Chunks()} }
+
+// wholeLocked returns a snapshot's image if that is whole, and otherwise nil.
+func (d *Depot) wholeLocked(id snapshot.ID) *entry {
+	if e := d.images[id]; e != nil && e.image.Err() == nil && poll.Closed(e.image.Whole()) {
 		return e
 	}
 	return nil
 }
 
+// shortcutLocked returns the best way to an order's snapshot from what the node holds, or nil.
+func (d *Depot) shortcutLocked(o order) *shortcut {
+	var shares []heldShare
+	for _, share := range o.shortcuts.Shares {
+		if e := d.wholeLocked(share.ID); e != nil {
+			shares = append(shares, heldShare{e, share.Chunks})
+		}
+	}
+	patches := slices.DeleteFunc(slices.Clone(o.shortcuts.Patches), func(p Patch) bool { return !p.Manifest.LeadsTo(o.manifest) })
+	for _, p := range patches {
+		id, _, _ := p.Manifest.PatchEnds()
+		if e := d.wholeLocked(id); e != nil {
+			return &shortcut{patch: p, base: e, shares: slices.Insert(shares, 0, heldShare{e, allOf(e.image.Manifest())})}
+		}
+	}
+	for _, p := range patches {
+		if id, _, _ := p.Manifest.PatchEnds(); !o.hurried() && d.onDiskLocked(id) {
+			return &shortcut{patch: p, baseOnDisk: true, shares: shares}
+		}
+	}
+	if len(shares) > 0 && len(patches) > 0 && patches[0].Manifest.MemoryBytes <= o.manifest.WireBytes/listShare {
+		return &shortcut{patch: patches[0], shares: shares}
+	}
+	return nil
+}
+
+func (d *Depot) onDiskLocked(id snapshot.ID) bool { return d.copies[id] != nil }
+
+// baseLocked returns the image that an order's would take most from, or nil.
+func (d *Depot) baseLocked(o order) *entry {
+	if s := d.shortcutLocked(o); s != nil && len(s.shares) > 0 {
+		return s.shares[0].entry
+	}
+	return nil
+}
+
+// pinShortcutLocked is shortcutLocked that keeps the images until unpinShortcut is called.
+func (d *Depot) pinShortcutLocked(o order) *shortcut {
+	s := d.shortcutLocked(o)
+	if s != nil {
+		for _, share := range s.shares {
+			share.feeding++
+		}
+	}
+	return s
+}
+
+func (d *Depot) unpinShortcut(s *shortcut) {
+	for _, share := range s.shares {
+		d.unpin(share.entry, &share.feeding)
+	}
+}
+
+// patchImage returns when the rest of an image should be fetched. The patch may go on filling it until ctx ends.
+func (d *Depot) patchImage(ctx context.Context, s *shortcut, o order, img *image.Image) (whole bool) {
+	patch, release := d.openPatch(s.patch, o.feed)
+	done := make(chan struct{})
+	d.running.Go(func() {
+		defer close(done)
+		defer release()
+		d.take(ctx, s, patch, o.manifest, img)
+	})
+	if o.hurried() && patch != nil {
+		select {
+		case <-patch.Whole():
+		case <-time.After(patchHeadStart):
+			return false
+		}
+	}
+	<-done
+	return poll.Closed(img.Whole())
+}
+
 // patchCopy fills what it can of a stored copy with a patch that is stored here.
 func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.Writer) {
+	var patches []snapshot.Manifest
 	for _, id := range d.Stored() {
-		file, err := d.store.Open(id)
-		if err != nil {
-			continue
+		if stored, err := d.StoredManifest(id); err == nil && stored.LeadsTo(m) {
+			patches = append(patches, stored)
 		}
-		file.Close()
-		baseID, next, ok := file.Manifest().PatchEnds()
-		if !ok || next != m.ID() {
-			continue
-		}
-		if base, done := d.find(baseID); base != nil {
-			done(d.applyPatch(ctx, file.Manifest(), nil, base, m, w))
-		}
+	}
+	if len(patches) == 0 || d.config.Shortcuts == nil {
+		return
+	}
+	o := order{manifest: m, successor: true, shortcuts: d.config.Shortcuts(m.ID(), patches...)}
+	d.mu.Lock()
+	s := d.pinShortcutLocked(o)
+	d.mu.Unlock()
+	if s != nil {
+		patch, release := d.openPatch(s.patch, source.Feed{})
+		defer release()
+		d.take(ctx, s, patch, m, w)
 	}
 }
 
-// applyPatch may fail at no cost but time: what the sink lacks is fetched afterwards.
-func (d *Depot) applyPatch(ctx context.Context, patch snapshot.Manifest, holders []string, base snapshot.Holder, m snapshot.Manifest, sink link.Sink) error {
-	content, err := d.readPatch(ctx, patch, holders)
-	if err == nil {
-		err = snapshot.ApplyPatch(ctx, content, base, m, sink.Add)
-	}
-	if err != nil && ctx.Err() == nil {
+// take applies a shortcut's patch, which is nil if it cannot be had, and unpins its images.
+// It may fail at no cost but time: what the sink lacks is fetched afterwards.
+func (d *Depot) take(ctx context.Context, s *shortcut, patch *image.Image, m snapshot.Manifest, sink link.Sink) {
+	if err := d.applyPatch(ctx, s, patch, m, sink); err != nil && ctx.Err() == nil {
 		d.config.Log.Warn("fetching a snapshot without its patch", "snapshot", m.ID().Short(), "err", err)
 	}
-	return err
+	d.unpinShortcut(s)
 }
 
-func (d *Depot) readPatch(ctx context.Context, m snapshot.Manifest, holders []string) ([]byte, error) {
-	buffer := &patchBuffer{manifest: m, content: make([]byte, m.MemoryBytes), have: snapshot.NewBitmap(m.Chunks())}
-	if stored := d.copyOf(m.ID()); stored != nil {
-		err := d.readCopy(ctx, stored, func(_ context.Context, file *watchedFile) (err error) {
-			for _, i := range file.Order() {
-				err = errors.Join(err, file.WithChunk(i, buffer.Add))
-			}
-			return err
-		})
+func (d *Depot) applyPatch(ctx context.Context, s *shortcut, patch *image.Image, m snapshot.Manifest, sink link.Sink) error {
+	if patch == nil {
+		return errors.New("no node has supplied the patch, or there is no memory for it")
+	}
+	var supply snapshot.Supply
+	for _, share := range s.shares {
+		unpacked, release, err := share.image.Unpacked()
 		if err != nil {
-			return nil, fmt.Errorf("reading the patch: %v", err) // not wrapped, or the base would be blamed
+			return err
 		}
-		return buffer.content, nil
+		defer release()
+		supply.Add(unpacked, share.chunks)
+		if share.entry == s.base {
+			supply.Base = unpacked
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patchPatience)
-	defer cancel()
-	return buffer.content, d.client.NewFetch(m, source.Feed{Stripes: [][]string{holders}}, buffer).Run(ctx)
-}
-
-// A patchBuffer is a link.Sink in ordinary memory.
-type patchBuffer struct {
-	manifest snapshot.Manifest
-
-	mu      sync.Mutex // guards the fields below
-	content []byte
-	have    snapshot.Bitmap
-	scratch [snapshot.ChunkSize]byte
-}
-
-func (b *patchBuffer) Add(c snapshot.Chunk) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	plain, err := c.Plain(&b.scratch)
-	if err == nil {
-		_, offset, _ := b.manifest.Extent(c.Index)
-		copy(b.content[offset:], plain)
-		b.have.Set(c.Index)
+	if s.baseOnDisk {
+		id, _, _ := s.patch.Manifest.PatchEnds()
+		base, release, err := d.borrowFromDisk(ctx, id)
+		if err != nil {
+			return err
+		}
+		defer release()
+		supply.Base = base
+		supply.Add(base, allOf(base.Manifest))
 	}
-	return err
-}
-
-func (b *patchBuffer) Bitmap() snapshot.Bitmap {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return slices.Clone(b.have)
+	list, deltas := patch.Readers(ctx)
+	return snapshot.ApplyPatch(ctx, list, deltas, supply, m, sink.Add)
 }

@@ -111,33 +111,6 @@ func (d *Depot) isLocked(id snapshot.ID) bool {
 	return errors.Is(err, snapshot.ErrUnknownKey) || errors.Is(err, fs.ErrPermission)
 }
 
-// Save seals a warm function into a snapshot, and returns once its stored copy
-// is synced to disk. progress, which may be nil, gets the bytes written so far.
-func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress func(done, total int64)) (snapshot.Manifest, error) {
-	defer cores.Hold()()
-	sealed, err := snapshot.Seal(ctx, contents)
-	if err != nil {
-		return snapshot.Manifest{}, err
-	}
-	m := sealed.Manifest()
-	var done int64
-	err = d.write(ctx, m, nil, func(ctx context.Context, w *snapshot.Writer) error {
-		return sealed.Each(ctx, func(chunk []byte) error {
-			err := w.Put(chunk)
-			was := done
-			done += int64(len(chunk))
-			if progress != nil && done*100/m.WireBytes > was*100/m.WireBytes {
-				progress(done, m.WireBytes)
-			}
-			return err
-		})
-	})
-	if err != nil {
-		return snapshot.Manifest{}, err
-	}
-	return m, nil
-}
-
 // replicaStreams keep a long link full, where one connection would not.
 const replicaStreams = 4
 

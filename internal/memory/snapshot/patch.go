@@ -1,188 +1,116 @@
 package snapshot
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io"
-	"math"
 	"slices"
+
+	"github.com/forktree/forktree/internal/memory/delta"
 )
 
-// A patch lets a holder of one snapshot make the chunks of a similar one. For
-// each chunk of the new snapshot, in sending order, it has
+// A patch lets a node make a snapshot's chunks from others that it holds. It is stored and
+// sent as a small snapshot, whose state is the IDs of its base and of the snapshot that it
+// leads to, and perhaps that one's layers. Its code lists that snapshot's chunks, in sending order:
 //
-//	head | length of the edits (4 bytes) | edits
+//	head | length of the chunk's delta (4 bytes), or 0 if it has none
 //
-// and an edit is
-//
-//	offset in the chunk (2 bytes) | length less one (2) | the new bytes
-//
-// A chunk whose edits are left out can still be made, if the base has the same bytes
-// in any place. That is how revisions share the files of their container images.
+// and its memory is those deltas. A head names its chunk's contents, so a chunk can be taken from
+// any place in any snapshot that has the same bytes. Only the deltas need the base.
 //
 // A patch is only a hint. The heads give every chunk's proof, each chunk that is
 // made is verified like one from the network, and the rest are fetched as usual.
-//
-// It is stored and sent as the memory of a small snapshot, whose state is the
-// IDs of the two ends.
 const (
-	patchRuntime = "patch"
-	editHeadSize = 4
-	leftOut      = math.MaxUint32 // in place of a length
+	patchRuntime   = "patch"
+	patchEndsSize  = 2 * len(ID{})
+	patchEntrySize = headSize + 4
 
-	// A patch comes from the two nodes that store it, while whole chunks come
-	// down a tree. So large changes are left out.
-	maxChunkEdits = ChunkSize / 4
-	maxEdits      = 16 << 20
-
-	// MaxPatchBytes bounds a patch, whatever the snapshot.
-	MaxPatchBytes = maxEdits + MaxChunks*(headSize+4)
+	maxChunkDelta = ChunkSize / 2
+	// maxDeltas bounds a patch's deltas. The chunks that are left over travel whole.
+	maxDeltas = 256 << 20
 )
 
 var errBadPatch = errors.New("the patch does not lead to this snapshot")
 
-// A Holder lends a snapshot's chunks, which it has verified.
-type Holder interface {
-	Manifest() Manifest
-	WithChunk(i int, use func(seal, payload []byte) error) error
+// Unpacked is a whole snapshot as it lies in memory.
+type Unpacked struct {
+	Manifest     Manifest
+	Code, Memory []byte
+	Seals        []byte // every chunk's, by index
 }
 
-// PatchEnds reports whether a manifest is a patch's, and between which snapshots.
+func (u *Unpacked) part(code bool) []byte {
+	if code {
+		return u.Code
+	}
+	return u.Memory
+}
+
+func (u *Unpacked) chunk(i int) []byte {
+	code, offset, size := u.Manifest.Extent(i)
+	return u.part(code)[offset:][:size]
+}
+
+func (u *Unpacked) head(i int) head { return head(u.Seals[i*u.Manifest.SealSize():]) }
+
+// contents names a chunk by its bytes alone.
+func (h head) contents() digest { return digest(h[plainHashAt:]) }
+
+// A Range is the chunks from First up to End.
+type Range struct{ First, End int }
+
+// A Supply is what a patch may draw on. The zero value is empty.
+type Supply struct {
+	Base   *Unpacked // the patch's own; without it the deltas are of no use
+	chunks map[digest][]byte
+}
+
+// Add offers some of a snapshot's chunks.
+func (s *Supply) Add(u *Unpacked, chunks Range) {
+	if s.chunks == nil {
+		s.chunks = map[digest][]byte{}
+	}
+	for i := max(chunks.First, 0); i < min(chunks.End, u.Manifest.Chunks()); i++ {
+		s.chunks[u.head(i).contents()] = u.chunk(i)
+	}
+}
+
+// PatchEnds reports whether a manifest is a patch's, and between which snapshots. A mere list has no base.
 func (m Manifest) PatchEnds() (base, next ID, ok bool) {
-	if m.Runtime != patchRuntime || len(m.State) != 2*len(ID{}) || m.CodeBytes > 0 || m.MemoryBytes > MaxPatchBytes {
+	if m.Runtime != patchRuntime || len(m.State) < patchEndsSize {
 		return ID{}, ID{}, false
 	}
 	return ID(m.State), ID(m.State[len(ID{}):]), true
 }
 
-// Diff returns the patch from base to next.
-func Diff(ctx context.Context, base Holder, next *File) (Contents, error) {
-	var patch []byte
-	var before, after [ChunkSize]byte
-	budget := maxEdits
-	for _, i := range next.Order() {
-		err := next.WithChunk(i, func(c Chunk) error {
-			plain, err := c.Plain(&after)
-			if err == nil {
-				err = readPlain(base, i, &before)
-			}
-			if err != nil {
-				return err
-			}
-			patch = append(patch, c.Seal[:headSize]...)
-			if edits := editsBetween(before[:len(plain)], plain); len(edits) > min(maxChunkEdits, budget) {
-				patch = binary.BigEndian.AppendUint32(patch, leftOut)
-			} else {
-				patch = append(binary.BigEndian.AppendUint32(patch, uint32(len(edits))), edits...)
-				budget -= len(edits)
-			}
-			return ctx.Err()
-		})
-		if err != nil {
-			return Contents{}, err
-		}
-	}
-	return patchContents(base.Manifest().ID(), next.Manifest().ID(), patch), nil
-}
-
-// List returns a patch that has no edits, and so can be made without its base.
-func List(ctx context.Context, base ID, next *File) (Contents, error) {
-	var patch []byte
-	for _, i := range next.Order() {
-		err := next.WithChunk(i, func(c Chunk) error {
-			patch = binary.BigEndian.AppendUint32(append(patch, c.Seal[:headSize]...), leftOut)
-			return ctx.Err()
-		})
-		if err != nil {
-			return Contents{}, err
-		}
-	}
-	return patchContents(base, next.Manifest().ID(), patch), nil
-}
-
-func patchContents(base, next ID, patch []byte) Contents {
-	return Contents{
-		Runtime: patchRuntime, State: slices.Concat(base[:], next[:]),
-		Memory: io.NewSectionReader(bytes.NewReader(patch), 0, int64(len(patch))),
-	}
-}
-
-// readPlain fills dst with a chunk, and with zeros where the snapshot has none.
-func readPlain(from Holder, i int, dst *[ChunkSize]byte) error {
-	m := from.Manifest()
-	if i >= m.Chunks() {
-		clear(dst[:])
-		return nil
-	}
-	_, _, size := m.Extent(i)
-	return from.WithChunk(i, func(seal, payload []byte) error {
-		plain, err := Chunk{i, seal, payload, size}.Plain(dst)
-		clear(dst[copy(dst[:], plain):])
-		return err
-	})
-}
-
-func editsBetween(before, after []byte) (edits []byte) {
-	if bytes.Equal(before, after) {
-		return nil
-	}
-	for start := 0; start < len(after); start++ {
-		if before[start] == after[start] {
-			continue
-		}
-		// A gap shorter than an edit's head is cheaper to send than to skip.
-		last := start
-		for i := start + 1; i < len(after) && i <= last+editHeadSize; i++ {
-			if before[i] != after[i] {
-				last = i
-			}
-		}
-		edits = binary.BigEndian.AppendUint16(edits, uint16(start))
-		edits = binary.BigEndian.AppendUint16(edits, uint16(last-start))
-		edits, start = append(edits, after[start:last+1]...), last
-	}
-	return edits
-}
-
-func applyEdits(plain, edits []byte) error {
-	for len(edits) > 0 {
-		if len(edits) < editHeadSize {
-			return errBadPatch
-		}
-		offset, size := int(binary.BigEndian.Uint16(edits)), int(binary.BigEndian.Uint16(edits[2:]))+1
-		if edits = edits[editHeadSize:]; size > len(edits) || offset+size > len(plain) {
-			return errBadPatch
-		}
-		copy(plain[offset:], edits[:size])
-		edits = edits[size:]
-	}
-	return nil
+// LeadsTo reports whether the manifest is that of a patch to next which this version can apply.
+func (m Manifest) LeadsTo(next Manifest) bool {
+	_, id, ok := m.PatchEnds()
+	return ok && m.CodeBytes == int64(next.Chunks())*patchEntrySize && m.MemoryBytes <= maxDeltas && id == next.ID()
 }
 
 // A patchEntry is a patch's part for one chunk.
 type patchEntry struct {
-	index       int
-	from        int // the chunk of the base that the edits apply to, or -1 if they are left out
-	head, edits []byte
+	head  head
+	index int
+	delta span
 }
 
 // parsePatch returns an entry for each chunk, and the snapshot's tree.
-func parsePatch(patch []byte, m Manifest) (entries []patchEntry, _ tree, _ error) {
+func parsePatch(list io.ReaderAt, m Manifest) (entries []patchEntry, _ tree, _ error) {
+	table := make([]byte, m.Chunks()*patchEntrySize)
+	if n, err := list.ReadAt(table, 0); n < len(table) {
+		return nil, nil, err
+	}
 	leaves := make([]digest, m.Chunks())
-	for range leaves {
-		if len(patch) < headSize+4 {
+	var offset int64
+	for row := range slices.Chunk(table, patchEntrySize) {
+		e := patchEntry{head(row), int(binary.BigEndian.Uint32(row)), span{offset, int(binary.BigEndian.Uint32(row[headSize:]))}}
+		if e.index >= len(leaves) || e.delta.size > maxChunkDelta {
 			return nil, nil, errBadPatch
 		}
-		head, index, size := patch[:headSize], binary.BigEndian.Uint32(patch), binary.BigEndian.Uint32(patch[headSize:])
-		if patch = patch[headSize+4:]; index >= uint32(len(leaves)) || size != leftOut && int64(size) > int64(len(patch)) {
-			return nil, nil, errBadPatch
-		}
-		e := patchEntry{index: int(index), from: -1, head: head}
-		if leaves[index] = hash(head); size != leftOut {
-			e.from, e.edits, patch = e.index, patch[:size], patch[size:]
-		}
+		leaves[e.index], offset = hash(e.head[:]), offset+int64(e.delta.size)
 		entries = append(entries, e)
 	}
 	t := newTree(leaves, m.depth())
@@ -192,22 +120,32 @@ func parsePatch(patch []byte, m Manifest) (entries []patchEntry, _ tree, _ error
 	return entries, t, nil
 }
 
-// ApplyPatch passes add every chunk of m that the patch makes from base,
-// verified, from several goroutines and roughly in sending order. A chunk's
-// bytes are valid only during the call.
-func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add func(Chunk) error) error {
-	entries, tree, err := parsePatch(patch, m)
+// ApplyPatch passes add every chunk of m that the patch makes from the supply, verified,
+// from several goroutines and roughly in sending order. A chunk's bytes are valid only during
+// the call. list and deltas read the patch's code and memory, and may wait for them to arrive.
+func ApplyPatch(ctx context.Context, list, deltas io.ReaderAt, from Supply, m Manifest, add func(Chunk) error) error {
+	entries, tree, err := parsePatch(list, m)
 	if err != nil {
-		return err
-	}
-	if entries, err = findMoved(entries, base); err != nil {
 		return err
 	}
 	return inParallel(ctx, len(entries), func(k int) error {
 		buf := chunkBuffers.Get().(*[maxStoredSize]byte)
 		defer chunkBuffers.Put(buf)
 		e := entries[k]
-		c, err := e.make(tree.appendProof(append(buf[:0], e.head...), e.index), base, m)
+		code, _, size := m.Extent(e.index)
+		seal := tree.appendProof(append(buf[:0], e.head[:]...), e.index)
+		plain := buf[len(seal):][:size]
+		switch same, held := from.chunks[e.head.contents()]; {
+		case held:
+			copy(plain, same)
+		case e.delta.size == 0 || from.Base == nil:
+			return nil
+		default:
+			if err := applyDelta(plain, from.Base.part(code), deltas, e.delta); err != nil {
+				return err
+			}
+		}
+		c, err := m.Open(buf[:len(seal)+size])
 		if err != nil {
 			return err
 		}
@@ -215,51 +153,11 @@ func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add 
 	})
 }
 
-// findMoved looks in the base for the chunks that are left out, and drops the entries of those that it lacks.
-func findMoved(entries []patchEntry, base Holder) ([]patchEntry, error) {
-	isLeftOut := func(e patchEntry) bool { return e.from < 0 }
-	if !slices.ContainsFunc(entries, isLeftOut) {
-		return entries, nil
+func applyDelta(plain, base []byte, deltas io.ReaderAt, where span) error {
+	buf := chunkBuffers.Get().(*[maxStoredSize]byte)
+	defer chunkBuffers.Put(buf)
+	if n, err := deltas.ReadAt(buf[:where.size], where.offset); n < where.size {
+		return err
 	}
-	places := map[digest]int{}
-	for i := range base.Manifest().Chunks() {
-		err := base.WithChunk(i, func(seal, _ []byte) error {
-			places[digest(seal[plainHashAt:])] = i
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	for k, e := range entries {
-		if i, found := places[digest(e.head[plainHashAt:])]; found && isLeftOut(e) {
-			entries[k].from = i
-		}
-	}
-	return slices.DeleteFunc(entries, isLeftOut), nil
-}
-
-// make appends the chunk's payload to its seal, and opens it.
-func (e patchEntry) make(seal []byte, base Holder, m Manifest) (c Chunk, err error) {
-	if len(e.edits) == 0 && e.from < base.Manifest().Chunks() {
-		err = base.WithChunk(e.from, func(_, payload []byte) (err error) {
-			c, err = m.Open(append(seal, payload...))
-			return err
-		})
-		if !errors.Is(err, ErrBadChunk) { // as it is if the chunk has grown
-			return c, err
-		}
-	}
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	_, _, size := m.Extent(e.index)
-	plain := w.plain[:size]
-	if err := errors.Join(readPlain(base, e.from, &w.plain), applyEdits(plain, e.edits)); err != nil {
-		return Chunk{}, err
-	}
-	_, packed := w.pack(plain)
-	if c, err = m.Open(append(seal, packed...)); err != nil {
-		return m.Open(append(seal, plain...)) // the publisher's version may compress differently
-	}
-	return c, nil
+	return delta.Apply(plain, base, buf[:where.size])
 }

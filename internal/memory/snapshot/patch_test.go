@@ -5,106 +5,134 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 )
 
-type fileHolder struct{ *File }
-
-func (h fileHolder) WithChunk(i int, use func(seal, payload []byte) error) error {
-	return h.File.WithChunk(i, func(c Chunk) error { return use(c.Seal, c.Payload) })
-}
-
-func fileOf(t testing.TB, memory []byte) *File {
-	t.Helper()
-	check := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
+func unpackedOf(t testing.TB, memory []byte) (*Sealed, *Unpacked) {
 	sealed, err := Seal(t.Context(), Contents{Memory: io.NewSectionReader(bytes.NewReader(memory), 0, int64(len(memory)))})
-	check(err)
-	store, err := OpenStore(t.TempDir(), nil)
-	check(err)
-	w, err := store.Create(sealed.Manifest())
-	check(err)
-	defer w.Close()
-	check(sealed.Each(t.Context(), w.Put))
-	check(w.Commit())
-	file, err := OpenFile(store.Path(sealed.Manifest().ID()))
-	check(err)
-	t.Cleanup(func() { file.Close() })
-	return file
+	check(t, err)
+	u := &Unpacked{Manifest: sealed.Manifest(), Memory: memory}
+	for i, h := range sealed.heads {
+		u.Seals = sealed.tree.appendProof(append(u.Seals, h[:]...), i)
+	}
+	return sealed, u
 }
 
-// patched returns a snapshot, another with a few bytes changed in most chunks,
-// one chunk replaced and two added, and the patch between them.
-func patched(t testing.TB) (base fileHolder, next *File, patch []byte) {
-	random := rand.NewChaCha8([32]byte{})
-	before := make([]byte, 8*ChunkSize-100)
-	random.Read(before[:4*ChunkSize])
+func noise(seed byte, size int) []byte {
+	b := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b)
+	return b
+}
+
+func diffOf(t testing.TB, before, after []byte) (base, next *Unpacked, _ *Diff) {
+	_, base = unpackedOf(t, before)
+	sealed, next := unpackedOf(t, after)
+	indexed, err := NewBase(t.Context(), base)
+	check(t, err)
+	diff, err := indexed.Diff(t.Context(), sealed)
+	check(t, err)
+	return base, next, diff
+}
+
+// edited returns a snapshot, and another with a few bytes changed in most chunks, one chunk replaced and two added.
+func edited(t testing.TB) (base, next *Unpacked, _ *Diff) {
+	before := slices.Concat(noise(1, 4*ChunkSize), make([]byte, 4*ChunkSize-100))
 	after := slices.Concat(before, make([]byte, 2*ChunkSize))
 	for _, offset := range []int{0, 3, 9, ChunkSize - 1, ChunkSize, 5*ChunkSize + 7, 9 * ChunkSize} {
 		after[offset]++
 	}
-	random.Read(after[2*ChunkSize:][:ChunkSize])
-	base, next = fileHolder{fileOf(t, before)}, fileOf(t, after)
-	contents, err := Diff(t.Context(), base, next)
-	if err != nil {
-		t.Fatal(err)
-	}
-	patch, _ = io.ReadAll(contents.Memory)
-	return base, next, patch
+	copy(after[2*ChunkSize:], noise(2, ChunkSize))
+	return diffOf(t, before, after)
 }
 
+func supplyOf(base *Unpacked) Supply {
+	supply := Supply{Base: base}
+	supply.Add(base, Range{End: base.Manifest.Chunks()})
+	return supply
+}
+
+// made lists the chunks that a patch makes, having checked them.
+func made(t *testing.T, patch Contents, from Supply, want *Unpacked) (chunks []int) {
+	t.Helper()
+	var mu sync.Mutex
+	check(t, ApplyPatch(t.Context(), patch.Code, patch.Memory, from, want.Manifest, func(c Chunk) error {
+		if !bytes.Equal(c.Payload, want.chunk(c.Index)) || !bytes.HasPrefix(want.Seals[c.Index*len(c.Seal):], c.Seal) {
+			t.Errorf("chunk %d is not as it should be", c.Index)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		chunks = append(chunks, c.Index)
+		return nil
+	}))
+	slices.Sort(chunks)
+	return chunks
+}
+
+func patchBytes(patch Contents) int64 { return patch.Code.Size() + patch.Memory.Size() }
+
 func TestPatchMakesAllButTheChunksThatChangedMost(t *testing.T) {
-	base, next, patch := patched(t)
-	var made atomic.Int32
-	err := ApplyPatch(t.Context(), patch, base, next.Manifest(), func(c Chunk) error {
-		made.Add(1)
-		return next.WithChunk(c.Index, func(want Chunk) error {
-			if c.Index == 2 || !bytes.Equal(c.Seal, want.Seal) || !bytes.Equal(c.Payload, want.Payload) {
-				t.Errorf("chunk %d is not as it should be", c.Index)
-			}
-			return nil
-		})
-	})
-	if err != nil || made.Load() != 9 || len(patch) > 1000 {
-		t.Errorf("a patch of %d bytes made %d chunks of 10: %v", len(patch), made.Load(), err)
+	base, next, diff := edited(t)
+	patch := diff.Forward()
+	if got := made(t, patch, supplyOf(base), next); len(got) != 9 || slices.Contains(got, 2) || patchBytes(patch) > 1000 {
+		t.Errorf("a patch of %d bytes made chunks %v of 10", patchBytes(patch), got)
+	}
+}
+
+func TestPatchesBothWaysFindBytesThatHaveMoved(t *testing.T) {
+	before := noise(1, 300*ChunkSize)
+	base, next, diff := diffOf(t, before, slices.Concat(before[1_000_008:], noise(2, 800), before[:1_000_000]))
+	back, err := diff.Back(t.Context())
+	check(t, err)
+	for _, way := range []struct {
+		patch    Contents
+		from, to *Unpacked
+	}{{diff.Forward(), base, next}, {back, next, base}} {
+		got := made(t, way.patch, supplyOf(way.from), way.to)
+		if len(got) != way.to.Manifest.Chunks() || patchBytes(way.patch) > 50_000 {
+			t.Errorf("a patch of %d bytes made %d chunks of %d", patchBytes(way.patch), len(got), way.to.Manifest.Chunks())
+		}
+	}
+}
+
+func TestNewDataGetsNoPatch(t *testing.T) {
+	if _, _, diff := diffOf(t, noise(1, 20*ChunkSize), noise(2, 20*ChunkSize)); diff != nil {
+		t.Error("there is one")
 	}
 }
 
 func TestListFindsChunksThatHaveMoved(t *testing.T) {
-	files, pages := make([]byte, 6*ChunkSize), make([]byte, 5*ChunkSize)
-	random := rand.NewChaCha8([32]byte{})
-	random.Read(files[:4*ChunkSize])
-	random.Read(pages)
-	base, next := fileHolder{fileOf(t, slices.Concat(pages[:2*ChunkSize], files))}, fileOf(t, slices.Concat(pages[2*ChunkSize:], files))
-	contents, err := List(t.Context(), base.Manifest().ID(), next)
-	check(t, err)
-	patch, _ := io.ReadAll(contents.Memory)
-	var made atomic.Int32
-	err = ApplyPatch(t.Context(), patch, base, next.Manifest(), func(Chunk) error { made.Add(1); return nil })
-	if err != nil || made.Load() != 6 {
-		t.Errorf("it made %d of the 6 chunks of files: %v", made.Load(), err)
+	files := slices.Concat(noise(1, 4*ChunkSize), make([]byte, 2*ChunkSize))
+	_, base := unpackedOf(t, slices.Concat(noise(2, 2*ChunkSize), files))
+	sealed, next := unpackedOf(t, slices.Concat(noise(3, 3*ChunkSize), files))
+	for offered, want := range map[Range][]int{{0, 8}: {3, 4, 5, 6, 7, 8}, {3, 5}: {4, 5}} {
+		var supply Supply
+		supply.Add(base, offered)
+		if got := made(t, sealed.List(), supply, next); !slices.Equal(got, want) {
+			t.Errorf("chunks %v made %v, not %v", offered, got, want)
+		}
 	}
 }
 
-// No patch, and no wrong base, gives a chunk of anything but the snapshot asked for.
+// No patch, and no wrong or rotten base, gives a chunk of anything but the snapshot asked for.
 func FuzzApplyPatch(f *testing.F) {
-	base, next, patch := patched(f)
-	stranger := fileHolder{fileOf(f, bytes.Repeat([]byte("other"), ChunkSize))}
-	f.Add(patch, false)
-	f.Add(patch, true)
-	f.Add(patch[:len(patch)-1], false)
-	f.Fuzz(func(t *testing.T, patch []byte, wrongBase bool) {
-		from := base
-		if wrongBase {
-			from = stranger
-		}
-		_ = ApplyPatch(t.Context(), patch, from, next.Manifest(), func(c Chunk) error {
-			if _, err := next.Manifest().Open(slices.Concat(c.Seal, c.Payload)); err != nil {
-				t.Error(err)
+	base, next, diff := edited(f)
+	_, stranger := unpackedOf(f, bytes.Repeat([]byte("a stranger"), ChunkSize))
+	rotten := *base
+	rotten.Memory = noise(3, len(base.Memory))
+	bases, patch := []*Unpacked{base, stranger, &rotten}, diff.Forward()
+	list, _ := io.ReadAll(patch.Code)
+	deltas, _ := io.ReadAll(patch.Memory)
+	for which := range bases {
+		f.Add(list, deltas, uint(which))
+	}
+	f.Add(list[:len(list)-1], deltas, uint(0))
+	f.Add(list, deltas[:len(deltas)-1], uint(0))
+	f.Fuzz(func(t *testing.T, list, deltas []byte, which uint) {
+		from := supplyOf(bases[which%uint(len(bases))])
+		_ = ApplyPatch(t.Context(), bytes.NewReader(list), bytes.NewReader(deltas), from, next.Manifest, func(c Chunk) error {
+			if _, err := next.Manifest.Open(slices.Concat(c.Seal, c.Payload)); err != nil || !bytes.Equal(c.Payload, next.chunk(c.Index)) {
+				t.Errorf("chunk %d is wrong: %v", c.Index, err)
 			}
 			return nil
 		})

@@ -18,15 +18,17 @@ type Contents struct {
 	Code, Memory *io.SectionReader // nil means empty
 	State        []byte
 	Hot          []int64 // offsets into Memory that a clone will need soon, hottest first
+	Layers       []Layer // of a container image; like Hot, they are no part of the snapshot
 }
 
-// Sealed is contents with their manifest. It keeps only hashes, and reads the
-// contents again for each chunk, so they must stay readable and unchanged.
+// Sealed is contents with their manifest. It reads the contents again for
+// any chunk whose payload it has not kept, so they must stay readable and unchanged.
 type Sealed struct {
 	contents Contents
 	manifest Manifest
 	heads    []head
 	tree     tree
+	payloads *spool
 }
 
 // A workspace holds the buffers for making one chunk's payload.
@@ -54,7 +56,7 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 			m.Hot.Set(m.CodeChunks() + int(offset/ChunkSize))
 		}
 	}
-	s := &Sealed{contents: c, manifest: m, heads: make([]head, m.Chunks())}
+	s := &Sealed{contents: c, manifest: m, heads: make([]head, m.Chunks()), payloads: newSpool(m.Chunks())}
 	leaves := make([]digest, m.Chunks())
 	var wire, packed atomic.Int64
 	err := inParallel(ctx, m.Chunks(), func(i int) error {
@@ -67,6 +69,7 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 		codec, payload := w.pack(plain)
 		s.heads[i] = newHead(i, codec, payload, plain)
 		leaves[i] = hash(s.heads[i][:])
+		s.payloads.note(i, codec, payload)
 		wire.Add(int64(m.SealSize() + len(payload)))
 		if codec != codecRaw {
 			packed.Add(int64(len(payload)))
@@ -74,6 +77,7 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 		return nil
 	})
 	if err != nil {
+		s.DropPayloads()
 		return nil, err
 	}
 	s.tree = newTree(leaves, m.depth())
@@ -83,6 +87,11 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 
 // Manifest returns the snapshot's manifest.
 func (s *Sealed) Manifest() Manifest { return s.manifest }
+
+// DropPayloads frees the compressed chunks, which take the manifest's PackedBytes, without waiting for the collector.
+func (s *Sealed) DropPayloads() { s.payloads.file.Close() }
+
+func (s *Sealed) sealedSize(i int) int { return s.manifest.SealSize() + s.payloads.spans[i].size }
 
 // Order returns every chunk's index in the order for sending: the code, which
 // a clone cannot start without, then the hot memory, then the rest.
@@ -113,6 +122,10 @@ func (s *Sealed) Order() []int {
 func (s *Sealed) AppendChunk(dst []byte, i int) ([]byte, error) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
+	dst = s.tree.appendProof(append(dst, s.heads[i][:]...), i)
+	if payload, kept := s.payloads.read(i, &w.plain); kept {
+		return append(dst, payload...), nil
+	}
 	payload, err := s.read(w, i)
 	if err != nil {
 		return nil, err
@@ -120,8 +133,29 @@ func (s *Sealed) AppendChunk(dst []byte, i int) ([]byte, error) {
 	if codec(s.heads[i][codecAt]) != codecRaw {
 		_, payload = w.pack(payload)
 	}
-	dst = append(dst, s.heads[i][:]...)
-	return append(s.tree.appendProof(dst, i), payload...), nil
+	return append(dst, payload...), nil
+}
+
+// WriteTo puts every chunk in a stored copy that is still empty, in the order for sending.
+// wrote hears of each one's size, from several goroutines.
+func (s *Sealed) WriteTo(ctx context.Context, w *Writer, wrote func(bytes int)) error {
+	order, offsets := s.Order(), make([]int64, len(s.heads))
+	for _, i := range order {
+		offsets[i] = w.allot(i, s.sealedSize(i))
+	}
+	return inParallel(ctx, len(order), func(k int) error {
+		buf, i := chunkBuffers.Get().(*[maxStoredSize]byte), order[k]
+		defer chunkBuffers.Put(buf)
+		sealed, err := s.AppendChunk(buf[:0], i)
+		if err != nil {
+			return err
+		}
+		if _, err := s.manifest.Open(sealed); err != nil { // as it would if the contents had changed
+			return err
+		}
+		defer wrote(len(sealed))
+		return w.writeAt(i, sealed, offsets[i])
+	})
 }
 
 // Each passes every sealed chunk to put, in the order for sending. The bytes
@@ -172,7 +206,8 @@ func inParallel(ctx context.Context, n int, do func(i int) error) error {
 	const maxWorkers = 8
 	g, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
-	for range min(n, maxWorkers, runtime.GOMAXPROCS(0)) {
+	processors := runtime.GOMAXPROCS(0)
+	for range min(n, maxWorkers, processors) {
 		g.Go(func() error {
 			for ctx.Err() == nil {
 				i := int(next.Add(1) - 1)
@@ -181,6 +216,9 @@ func inParallel(ctx context.Context, n int, do func(i int) error) error {
 				}
 				if err := do(i); err != nil {
 					return err
+				}
+				if processors <= 2*maxWorkers { // with another such job there is none left for requests
+					runtime.Gosched()
 				}
 			}
 			return ctx.Err()

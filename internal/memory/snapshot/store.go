@@ -199,11 +199,13 @@ type Writer struct {
 	cipher   cipher.AEAD // nil for a copy in the clear
 	reserve  int64       // bytes that the copy had to leave free
 
-	mu    sync.Mutex // guards the fields below
-	head  []byte     // up to the end of the table, which grows with each chunk
-	end   int64      // where the next chunk goes
-	have  Bitmap
-	count int
+	mu       sync.Mutex // guards the fields below
+	head     []byte     // up to the end of the table, which grows with each chunk
+	end      int64      // where the next chunk goes
+	allotted Bitmap
+	have     Bitmap // those that are also written
+	count    int
+	failed   error // the first write to fail, which has left a gap
 }
 
 // Create starts a stored copy. It claims the space first, so that a full disk
@@ -213,7 +215,7 @@ func (s *Store) Create(m Manifest) (*Writer, error) {
 		return nil, err
 	}
 	marshalled := m.Marshal()
-	w := &Writer{store: s, manifest: m, have: NewBitmap(m.Chunks())}
+	w := &Writer{store: s, manifest: m, allotted: NewBitmap(m.Chunks()), have: NewBitmap(m.Chunks())}
 	magic, wrapped := clearMagic, []byte(nil)
 	if len(s.keys) > 0 {
 		magic = fileMagic
@@ -262,25 +264,52 @@ func (w *Writer) claim(bytes int64) error {
 func (w *Writer) Add(c Chunk) error {
 	buf := chunkBuffers.Get().(*[maxStoredSize]byte)
 	defer chunkBuffers.Put(buf)
-	stored := c.appendPacked(buf[:0])
+	sealed := c.appendPacked(buf[:0])
+	if offset := w.allot(c.Index, len(sealed)); offset > 0 {
+		return w.writeAt(c.Index, sealed, offset)
+	}
+	return nil
+}
+
+// allot gives a sealed chunk the next place in the file. It returns 0 if the chunk has one.
+func (w *Writer) allot(i, size int) (offset int64) {
 	if w.cipher != nil {
-		stored = w.cipher.Seal(stored[:0], nil, stored, nil)
+		size += cipherOverhead
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.have.Has(c.Index) {
-		return nil
+	if w.allotted.Has(i) {
+		return 0
 	}
-	size, err := w.file.WriteAt(stored, w.end)
-	if err != nil {
-		return w.explain(err)
-	}
-	w.head = binary.BigEndian.AppendUint32(w.head, uint32(c.Index))
+	w.allotted.Set(i)
+	w.head = binary.BigEndian.AppendUint32(w.head, uint32(i))
 	w.head = binary.BigEndian.AppendUint32(w.head, uint32(size))
 	w.end += int64(size)
-	w.have.Set(c.Index)
-	w.count++
-	return nil
+	return w.end - int64(size)
+}
+
+// flushEvery is how many bytes are written before the disk is set to work on them, so that Commit has little left to sync.
+const flushEvery = 8 << 20
+
+// writeAt encrypts a sealed chunk in place, and puts it where allot has said.
+func (w *Writer) writeAt(i int, sealed []byte, offset int64) error {
+	if w.cipher != nil {
+		sealed = w.cipher.Seal(sealed[:0], nil, sealed, nil)
+	}
+	w.mu.Lock() // the kernel takes one write to a file at a time, and would have the others spin
+	_, err := w.file.WriteAt(sealed, offset)
+	if err == nil {
+		w.have.Set(i)
+		w.count++
+	} else if w.failed == nil {
+		w.failed = w.explain(err)
+	}
+	err = w.failed
+	w.mu.Unlock()
+	if passed := (offset + int64(len(sealed))) / flushEvery * flushEvery; passed > offset {
+		_ = unix.SyncFileRange(int(w.file.Fd()), passed-flushEvery, flushEvery, unix.SYNC_FILE_RANGE_WRITE) // Commit meets any error
+	}
+	return err
 }
 
 // Put verifies a sealed chunk and adds it.
@@ -304,7 +333,7 @@ func (w *Writer) Commit() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.count != w.manifest.Chunks() {
-		return fmt.Errorf("the copy has only %d of %d chunks", w.count, w.manifest.Chunks())
+		return cmp.Or(w.failed, fmt.Errorf("the copy has only %d of %d chunks", w.count, w.manifest.Chunks()))
 	}
 	s := w.store
 	steps := []struct {

@@ -25,6 +25,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -78,7 +79,7 @@ func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifac
 	}
 	contents = snapshot.Contents{Runtime: manifest.RuntimeProcess, Code: sectionOf(code.Bytes())}
 	if p.Image {
-		contents.Memory = sectionOf(artifact)
+		contents.Memory, contents.Layers = sectionOf(artifact), oci.Layers(sectionOf(artifact), 0)
 	} else {
 		p.Program = programOnNodes(t.jail.Root, fn.Command[0], environment(fn, nil, given, "")["PATH"])
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -59,7 +60,7 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 
 // addTo completes a snapshot's contents. What trial clones have read is sent first.
 func (c *container) addTo(contents *snapshot.Contents) {
-	contents.Memory = c.memory
+	contents.Memory, contents.Layers = c.memory, oci.Layers(c.original, c.start)
 	contents.Hot = append(c.clonesRead.stop(), contents.Hot...)
 }
 

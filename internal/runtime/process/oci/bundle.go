@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 )
 
@@ -29,12 +30,29 @@ type trailer struct {
 
 var bundleMagic = [8]byte([]byte("FTBUNDL1"))
 
-func writeBundle(w io.Writer, tree *rootfs.Tree, config v1.Config) error {
-	text, err := json.Marshal(config)
+// A description is the part of a bundle that is JSON.
+type description struct {
+	v1.Config
+	Layers []snapshot.Layer `json:",omitempty"`
+}
+
+// Only the first maxLayers that have leastLayer bytes are listed. A small layer saves
+// little, and may be no more than a secret, which another deployer could try to guess.
+const maxLayers, leastLayer = 24, 1 << 20
+
+func writeBundle(w io.Writer, tree *rootfs.Tree, config *v1.ConfigFile) error {
+	index, err := tree.Write(w)
 	if err != nil {
 		return err
 	}
-	index, err := tree.Write(w)
+	d := description{Config: config.Config}
+	for n, digest := range config.RootFS.DiffIDs {
+		id, err := snapshot.ParseID(digest.Hex)
+		if start, end := tree.Extent(n); err == nil && end-start >= leastLayer && len(d.Layers) < maxLayers {
+			d.Layers = append(d.Layers, snapshot.Layer{Digest: id, Start: start, End: end})
+		}
+	}
+	text, err := json.Marshal(d)
 	if err != nil {
 		return err
 	}
@@ -55,6 +73,21 @@ func Open(bundle []byte) (b Bundle, err error) {
 
 // ReadConfig is Open for a bundle that is not in memory. It reads only the end.
 func ReadConfig(bundle *io.SectionReader) (config v1.Config, index *io.SectionReader, err error) {
+	d, index, err := describe(bundle)
+	return d.Config, index, err
+}
+
+// Layers says where the larger layers' files are, if the bundle begins at start.
+func Layers(bundle *io.SectionReader, start int64) []snapshot.Layer {
+	d, _, _ := describe(bundle) // one that cannot be read shares none
+	for i := range d.Layers {
+		d.Layers[i].Start += start
+		d.Layers[i].End += start
+	}
+	return d.Layers
+}
+
+func describe(bundle *io.SectionReader) (config description, index *io.SectionReader, err error) {
 	var t trailer
 	end := bundle.Size() - int64(binary.Size(t))
 	if end >= 0 {

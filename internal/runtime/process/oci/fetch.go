@@ -128,7 +128,7 @@ func (s source) flatten(advance func(done, total int64) error) (bundle []byte, r
 			return nil, nil, fmt.Errorf("layer %d of %d: %w", i+1, len(s.layers), err)
 		}
 	}
-	return memfile.Fill("forktree-bundle", func(file *os.File) error { return writeBundle(file, tree, s.config.Config) })
+	return memfile.Fill("forktree-bundle", func(file *os.File) error { return writeBundle(file, tree, s.config) })
 }
 
 // apply checks the layer against the hash that the image's configuration has for it.

@@ -105,19 +105,48 @@ func (x Index) Tree(contents *io.SectionReader, spool *os.File) *Tree {
 
 // Write appends the contents that are new to w, which follows any that the tree
 // was loaded with, and returns the index of all. The tree is then used up.
+//
+// Each layer's files lie together, in chunks of their own. So images with a layer in common have those chunks in common.
 func (t *Tree) Write(w io.Writer) (Index, error) {
-	out := &layout{w: bufio.NewWriterSize(w, 1<<20), end: t.keptEnd}
+	type file struct {
+		name string
+		*node
+	}
+	byLayer := make([][]file, len(t.layers)+1) // the last is for files that came with none
 	t.root.visit("", func(name string, n *node) {
 		if n.number == 0 {
 			t.numbers++
 			n.number = t.numbers
 		}
 		if n.is(unix.S_IFREG) && n.source != t.kept {
-			n.offset, n.source = out.append(name, n.contents()), t.kept
+			layer := sort.Search(len(t.layers), func(i int) bool { return n.offset < t.layers[i].spooled })
+			byLayer[layer] = append(byLayer[layer], file{name, n})
 		}
 	})
+	out := &layout{w: bufio.NewWriterSize(w, 1<<20), end: t.keptEnd}
+	for layer, files := range byLayer {
+		start := out.end
+		for _, f := range files {
+			if f.source != t.kept { // as it is under a second name
+				f.offset, f.source = out.append(f.name, f.contents()), t.kept
+			}
+		}
+		if layer < len(t.layers) {
+			out.endChunk()
+			t.layers[layer].start, t.layers[layer].end = start, out.end
+		}
+	}
 	return t.index(), cmp.Or(out.err, out.w.Flush())
 }
+
+// A layerSpan says where the contents that came with one layer are.
+type layerSpan struct {
+	spooled    int64 // their end in the spool
+	start, end int64 // once they are written
+}
+
+// Extent says where Write has put the files of the nth layer that was applied.
+func (t *Tree) Extent(n int) (start, end int64) { return t.layers[n].start, t.layers[n].end }
 
 func (t *Tree) index() Index {
 	inodes := make([]inode, t.numbers)
@@ -163,12 +192,16 @@ type layout struct {
 // half a chunk on average, which comes to about 3% of either kind.
 const largeFile, cutEvery = 16 * snapshot.ChunkSize, 128
 
+func (l *layout) endChunk() {
+	padding := -l.end & (snapshot.ChunkSize - 1)
+	_, _ = l.w.Write(make([]byte, padding)) // Flush reports it
+	l.end += padding
+}
+
 func (l *layout) append(name string, contents *io.SectionReader) (offset int64) {
 	identity := order.AppendUint64([]byte(name), uint64(contents.Size())) // names alone repeat too often
 	if contents.Size() >= largeFile || crc32.ChecksumIEEE(identity)%cutEvery == 0 {
-		padding := -l.end & (snapshot.ChunkSize - 1)
-		_, _ = l.w.Write(make([]byte, padding)) // Flush reports it
-		l.end += padding
+		l.endChunk()
 	}
 	offset = l.end
 	l.end += contents.Size()

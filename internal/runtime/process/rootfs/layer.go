@@ -27,6 +27,7 @@ var standardDevices = []string{"dev/null", "dev/zero", "dev/full", "dev/random",
 // Apply adds a layer, given as a tar file. packedBytes is its size as it was stored.
 func (t *Tree) Apply(layer io.Reader, packedBytes int64) error {
 	t.layer++
+	defer func() { t.layers = append(t.layers, layerSpan{spooled: t.spooled}) }()
 	limit := freeBytes + min(packedBytes, MaxBytes)*maxExpansion
 	bomb := fmt.Errorf("its %d bytes unpack to over %d MB, so it is taken for a decompression bomb", packedBytes, limit>>20)
 	unpacked := &io.LimitedReader{R: layer, N: limit}

@@ -58,6 +58,7 @@ type Tree struct {
 	layer   int    // the number of the one being applied
 	nodes   int    // made so far
 	numbers uint32 // inode numbers used up
+	layers  []layerSpan
 
 	spool   *os.File // new contents wait here until the tree is written
 	spooled int64

@@ -1,0 +1,57 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/depot"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan"
+)
+
+// Shortcuts tells the named node how it may make a snapshot from others. For one that is not
+// published yet it needs the patches that the node has been given to store.
+//
+// A deployer could time a copy to test guesses at the chunks that it may reuse. So those are
+// all of its own function's, but of another function's only the layers of a container image that
+// the snapshot has too, and never anything that a process has held or written.
+func Shortcuts(view *catalog.View, node string, id snapshot.ID, unpublished []snapshot.Manifest) (s depot.Shortcuts) {
+	for _, m := range unpublished {
+		s.Patches = append(s.Patches, depot.Patch{Manifest: m})
+	}
+	var foreign []catalog.Revision
+	for _, fn := range view.Functions {
+		if _, own := fn.RevisionOf(id); !own {
+			foreign = append(foreign, fn.Revisions()...)
+			continue
+		}
+		for _, r := range fn.Revisions() {
+			s.Shares = append(s.Shares, depot.Share{ID: r.Snapshot.ID(), Chunks: snapshot.Range{End: r.Snapshot.Chunks()}})
+			for _, m := range fn.PatchesOf(r) {
+				if _, next, _ := m.PatchEnds(); next == id {
+					s.Patches = append(s.Patches, depot.Patch{Manifest: m, Stored: nearestFirst(view, node, r.Stored)})
+				}
+			}
+		}
+	}
+	slices.SortFunc(s.Patches, func(a, b depot.Patch) int { return cmp.Compare(a.Manifest.WireBytes, b.Manifest.WireBytes) })
+	for _, r := range foreign {
+		for _, patch := range s.Patches {
+			for _, chunks := range r.Snapshot.CommonLayers(r.List(), patch.Manifest) {
+				s.Shares = append(s.Shares, depot.Share{ID: r.Snapshot.ID(), Chunks: chunks})
+			}
+		}
+	}
+	return s
+}
+
+// nearestFirst begins with those of the others that are in the node's site, and leaves the node out.
+func nearestFirst(view *catalog.View, node string, others []string) []string {
+	self, _ := view.Member(node)
+	near := slices.DeleteFunc(slices.Clone(others), func(name string) bool {
+		other, _ := view.Member(name)
+		return other.Site != self.Site
+	})
+	return plan.Distinct(slices.Concat(near, others), node)
+}
