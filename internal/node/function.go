@@ -35,21 +35,22 @@ type function struct {
 	record   catalog.Function
 	snapshot snapshot.ID
 	holding
-	lazy      lazyState
-	use       standby.Use
-	fit       fitness
-	outlook   plan.Outlook
-	reachedAt time.Duration // when reachesInstances last held
-	giving    bool
-	routes    *route.Table  // the last that were ordered; nil at first
-	retired   []snapshot.ID // older snapshots whose images may still be here
-	canary    *canary       // nil unless the traffic is split
-	wholeAt   time.Time     // since when the node has served from a whole image; zero if it does not
-	changedAt time.Time     // when the revisions in use last changed
-	takeover  takeover.Tracker[snapshot.ID]
-	replaced  map[snapshot.ID]*replacedRevision // those that the takeover may start
-	scheduled calendar.Demand
-	min       int // the manifest's, as the agent was last told it
+	lazy        lazyState
+	use         standby.Use
+	fit         fitness
+	outlook     plan.Outlook
+	reachedAt   time.Duration // when reachesInstances last held
+	giving      bool
+	routes      *route.Table  // the last that were ordered; nil at first
+	retired     []snapshot.ID // older snapshots whose images may still be here
+	predecessor snapshot.ID   // one of those, or zero; see findPredecessor
+	canary      *canary       // nil unless the traffic is split
+	wholeAt     time.Time     // since when the node has served from a whole image; zero if it does not
+	changedAt   time.Time     // when the revisions in use last changed
+	takeover    takeover.Tracker[snapshot.ID]
+	replaced    map[snapshot.ID]*replacedRevision // those that the takeover may start
+	scheduled   calendar.Demand
+	min         int // the manifest's, as the agent was last told it
 
 	copySearch copySearch
 }
@@ -108,7 +109,7 @@ func (l *loop) syncPlanned() {
 			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes, FileBytes: record.Snapshot.FileBytes(),
 			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
 			Min: max(f.min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
-			EverySite: record.Spec.EverySite,
+			EverySite: record.Spec.EverySite, Patched: record.Patch != nil && len(record.Patch.Manifest) > 0,
 		})
 		if f.canary != nil {
 			planned = append(planned, f.canary.planned(f.name))

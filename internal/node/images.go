@@ -76,10 +76,11 @@ func (l *loop) syncImages() {
 		var from *dispatch.Source
 		l.syncFit(&f.fit, f.record.Spec, f.record.Snapshot, f.snapshot)
 		status := f.holding.update(f.snapshot, images, stored)
+		f.findPredecessor(images)
 		if status.Preload {
 			f.use.Preloading(l.now())
 		} else if status.Total > 0 && !status.Whole {
-			f.use.Arriving(l.now(), !f.filling)
+			l.noteArrival(f, !f.filling)
 		}
 		if l.syncLazy(f, status); status.Whole || f.lazy.forecast.Start {
 			status.Lazy = status.Lazy && (f.lazy.forecast.Start || status.Arrival.Eager) // a link that no clone used makes no lazy fork
@@ -152,7 +153,7 @@ func (l *loop) dropRetired(f *function) {
 		if f.takeover.Outpaced() {
 			l.depot.CancelCopy(id)
 		}
-		if f.patchesFrom(id) {
+		if id == f.predecessor {
 			return false
 		}
 		name := id.String()

@@ -13,7 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
-// A replacedRevision was the main one when the node began to copy it. The catalog may no longer list it.
+// A replacedRevision was the main one when the node copied it, or began to. The catalog may no longer list it.
 type replacedRevision struct {
 	spec     manifest.Function
 	manifest snapshot.Manifest
@@ -29,13 +29,23 @@ func (l *loop) followRelease(f *function, next catalog.Function) {
 		l.redirect(f)
 	case !next.Published.Equal(old.Published) && next.Snapshot.ID() != f.snapshot:
 		f.takeover.Replaced(l.now())
-		if id, ok := f.takeover.InHand(); ok && id == f.snapshot {
+		// A replica takes longer to start than its successor's files take to come.
+		if f.copy == plan.Whole && f.fit.fits() && !f.fit.cold && !l.holdsFormerSecret(old.Spec) {
+			f.takeover.StandIn(f.snapshot)
+		}
+		if id := f.snapshot; slices.Contains(f.takeover.MayStart(), id) {
 			if f.replaced == nil {
 				f.replaced = map[snapshot.ID]*replacedRevision{}
 			}
 			f.replaced[id] = &replacedRevision{spec: old.Spec, manifest: old.Snapshot, fit: f.fit}
 		}
 	}
+}
+
+// holdsFormerSecret keeps a replaced revision from starting, since `secret set` looks for
+// a former value only in the revisions that have traffic or instances.
+func (l *loop) holdsFormerSecret(spec manifest.Function) bool {
+	return len(l.catalog.View().RotatedSince(spec)) > 0
 }
 
 // redirect keeps every replaced revision from starting. One that already runs is taken over from as usual.
@@ -57,8 +67,7 @@ func (l *loop) orInterim(f *function, main *dispatch.Source, images []depot.Imag
 		return takeover.Image{Arriving: h.copy == plan.Arriving, Arrived: h.inMemory, Whole: status.Whole, Local: local}
 	})
 	for _, id := range f.takeover.MayStart() {
-		// `secret set` looks for a former value only in the revisions that have traffic or instances.
-		if r := f.replaced[id]; len(l.catalog.View().RotatedSince(r.spec)) > 0 {
+		if l.holdsFormerSecret(f.replaced[id].spec) {
 			l.redirect(f)
 		}
 	}

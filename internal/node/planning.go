@@ -33,7 +33,7 @@ func (l *loop) observe() plan.Observation {
 		local.Function, local.Snapshot, local.Copy, local.Arrived, local.Parents = f.name, f.snapshot.String(), f.copy, f.inMemory, f.parents
 		local.Standby, local.Disk = f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f)), f.disk
 		local.Entered, local.FromOtherSites = counters.Entered, counters.FromOtherSites
-		local.Lost, local.Urgent = f.front.Lost(), f.takeover.Urgent(l.now())
+		local.Lost, local.Urgent, local.Outdated = f.front.Lost(), f.takeover.Urgent(l.now()), f.outdated()
 		f.describeInHand(&local)
 		seen.Functions = append(seen.Functions, local)
 		if f.canary != nil {
@@ -104,7 +104,7 @@ func (l *loop) syncKeep(f *function) {
 
 func (l *loop) fetch(f *function, feed source.Feed) {
 	l.stopStandby()
-	f.use.Arriving(l.now(), true)
+	l.noteArrival(f, true)
 	l.syncPreferences()
 	var refusal string
 	if l.shared.Room.Free()+f.pool.Status().Live == 0 {

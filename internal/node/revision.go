@@ -15,9 +15,6 @@ import (
 // for the canary's. In a spike, the links are the main image's until then.
 const canaryDelay = 3 * time.Second
 
-// patchWait is how long an idle image is kept for the patch that builds on it.
-const patchWait = time.Minute
-
 // A canary is the second revision of a split, on this node.
 type canary struct {
 	catalog.Revision
@@ -71,11 +68,6 @@ func (l *loop) paceImages(f *function) {
 	}
 }
 
-// patchesFrom reports whether the main revision's image may yet be made from an older one.
-func (f *function) patchesFrom(id snapshot.ID) bool {
-	return f.record.Patch != nil && f.record.Patch.Base == id && f.copy != plan.Whole && time.Since(f.changedAt) < patchWait
-}
-
 // syncCanary tells the pool whether it can fork the second revision.
 func (l *loop) syncCanary(f *function, main depot.ImageStatus, images []depot.ImageStatus, stored []snapshot.ID) {
 	if f.copy != plan.Whole || !l.ReserveOnly && !f.use.Recent(l.now()) { // standby is for the main revision alone
@@ -119,7 +111,7 @@ func (l *loop) fetchCanary(order plan.Order) {
 	if f == nil || f.canary == nil || order.Fetch.Snapshot != f.canary.snapshot.String() || f.canary.copy != plan.None {
 		return
 	}
-	if err := l.depot.Fetch(f.canary.Snapshot, order.Fetch.Feed); err != nil {
+	if err := l.depot.FetchSuccessor(f.canary.Snapshot, order.Fetch.Feed); err != nil {
 		l.agent.Refuse(l.now(), order.Function, err.Error())
 	}
 	l.syncImages()

@@ -29,7 +29,7 @@ func (l *loop) syncPreferences() {
 			ranked = append(ranked, depot.Preference{ID: f.canary.snapshot, Kept: l.ReserveOnly || f.use.Recent(now)})
 		}
 		for _, id := range f.retired { // they are dropped as soon as nothing needs them
-			ranked = append(ranked, depot.Preference{ID: id, Kept: l.ReserveOnly || f.use.Recent(now) && f.copy != plan.Whole})
+			ranked = append(ranked, depot.Preference{ID: id, Kept: l.ReserveOnly || id == f.predecessor || f.use.Recent(now) && f.copy != plan.Whole})
 		}
 	}
 	l.depot.Prefer(ranked)

@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -19,7 +20,30 @@ func (f *function) hasShare(id snapshot.ID) bool {
 	return id == f.snapshot || f.canary != nil && f.canary.Percent > 0 && id == f.canary.snapshot
 }
 
-// endOverdue stops the revisions that were withdrawn too long ago, even with no successor
+// findPredecessor notes the latest whole image of a revision that has lost its traffic, for as long as the
+// node lacks the main one's. It keeps that image whatever the standby limit, and planners send it the new.
+func (f *function) findPredecessor(images []depot.ImageStatus) {
+	f.predecessor = snapshot.ID{}
+	if f.copy == plan.Whole || f.fit.Err != nil || time.Since(f.changedAt) > takeover.Limit {
+		return
+	}
+	for _, id := range f.retired {
+		if slices.ContainsFunc(images, func(s depot.ImageStatus) bool { return s.ID == id && s.Whole }) {
+			f.predecessor = id
+		}
+	}
+}
+
+func (f *function) outdated() bool { return f.predecessor != snapshot.ID{} }
+
+// noteArrival records why the main image is on its way. One that only succeeds an idle image is no use of the function.
+func (l *loop) noteArrival(f *function, forDemand bool) {
+	if !f.outdated() || f.use.Recent(l.now()) {
+		f.use.Arriving(l.now(), forDemand)
+	}
+}
+
+// endOverdue stops// endOverdue stops the revisions that were withdrawn too long ago, even with no successor
 // here. The node then forwards the function's requests, or refuses them.
 func (l *loop) endOverdue(f *function) {
 	f.takeover.StartTime = f.replicaStartTime()
@@ -48,7 +72,7 @@ func (l *loop) loadSuccessor(f *function, status depot.ImageStatus) {
 	if !slices.ContainsFunc(f.pool.Serves(), inItsPlace) || !f.reload.Due(l.now()) {
 		return
 	}
-	f.use.Arriving(l.now(), true)
+	l.noteArrival(f, true)
 	l.syncPreferences()
 	if err := l.fetchMain(f, source.Feed{}); err != nil {
 		l.events.Add(event.Event{Kind: event.Refused, Function: f.name, Snapshot: f.snapshot.String(), Reason: err.Error()})
@@ -62,7 +86,11 @@ func (l *loop) fetchMain(f *function, feed source.Feed) error {
 	if _, busy := f.takeover.InHand(); busy {
 		return nil
 	}
-	err := l.depot.Fetch(f.record.Snapshot, feed)
+	fetch := l.depot.Fetch
+	if f.outdated() {
+		fetch = l.depot.FetchSuccessor
+	}
+	err := fetch(f.record.Snapshot, feed)
 	if !errors.Is(err, depot.ErrNoMemory) {
 		return err
 	}

@@ -91,6 +91,7 @@ type Local struct {
 	Slow     bool            // but its clones would wait for pages
 	Speed    float64         // of its clones then, from 0 to 1
 	Urgent   bool            `cbor:",omitempty"` // it must soon stop the older snapshot, so its copy cannot wait its turn
+	Outdated bool            `cbor:",omitempty"` // it has an older snapshot's image, and keeps that until it has the newest
 
 	Ready    int // instances
 	Outgoing int `cbor:",omitempty"` // of those, the ones that another snapshot's are replacing now

@@ -33,6 +33,9 @@ func (d *deployment) followRelease() {
 		}
 	} else if d.newest != d.fn.published {
 		d.takeover.Replaced(d.age())
+		if d.copy == plan.Whole {
+			d.takeover.StandIn(d.newest)
+		}
 	}
 }
 

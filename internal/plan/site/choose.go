@@ -30,7 +30,7 @@ func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) []joiner {
 	}
 	ranked := s.doorsFirst(s.rank(c.free))
 	for i, p := range ranked {
-		if why := s.required(s.member(p.Node), c.running < backgroundCopies(len(s.members))); why != "" {
+		if why := s.required(s.member(p.Node), c.running); why != "" {
 			c.join(ranked[i:], why)
 		}
 	}
@@ -94,15 +94,18 @@ func (c *choice) meet(instances float64, why string, atOnce int) {
 }
 
 // required says why this node and no other must have the image, if it must. Copies
-// that can wait start only if mayWait is set.
-func (s *survey) required(n *surveyed, mayWait bool) string {
+// that can wait start only if few are running.
+func (s *survey) required(n *surveyed, running int) string {
+	mayWait := running < backgroundCopies(len(s.members))
 	switch {
 	case s.pins[n.Name] > 0:
 		return "a scale request names the node"
 	case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.Name):
 		return "other sites take the image through this node"
-	case (mayWait || n.Urgent) && n.runs():
+	case n.runs() && s.hasTurnToSucceed(n, running):
 		return "the node runs an older snapshot"
+	case n.Outdated && s.hasTurnToSucceed(n, running):
+		return "the node holds an older snapshot"
 	case mayWait && s.Now > s.forwardsSince+tuning.CopyPaysAfter && s.forwardsAll(n):
 		return "the node has long been forwarding enough requests to keep an instance busy"
 	}

@@ -250,7 +250,7 @@ func (s *survey) summary() plan.SiteSummary {
 		}
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Lost = sum.Lost || n.Lost
-		sum.Outdated = sum.Outdated || n.runs() && !n.complete()
+		sum.Outdated = sum.Outdated || (n.runs() || n.Outdated) && !n.complete()
 		if n.expected() {
 			sum.Useful += s.useful(n)
 		}

@@ -53,6 +53,10 @@ func (t *Tracker[ID]) Replaced(now time.Duration) {
 	}
 }
 
+// StandIn follows Replaced if the node has the replaced revision's whole image. That becomes the interim one, so that
+// a node which runs nothing at the moment is as ready for a spike as it was before the release.
+func (t *Tracker[ID]) StandIn(replaced ID) { t.interim, t.calm = replaced, true }
+
 // Redirected says that the traffic has changed in any other way, as by a rollback. No replaced
 // revision may start after that, so the caller must withdraw the interim one unless it already runs.
 func (t *Tracker[ID]) Redirected() {
@@ -71,7 +75,7 @@ func (t *Tracker[ID]) Follow(now time.Duration, main ID, has func(ID) Image) {
 		case newest.Local: // the pool may start that at any moment, and must not go back
 			t.inHand = transfer[ID]{}
 		case image.Whole:
-			t.inHand, t.interim = transfer[ID]{}, id
+			t.inHand, t.interim, t.calm = transfer[ID]{}, id, false
 		case !image.Arriving || !t.inHand.endsBy(now, t.withdrawnAt[id]+t.Limit()):
 			t.inHand = transfer[ID]{}
 		}

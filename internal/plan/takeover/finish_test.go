@@ -46,6 +46,29 @@ func (r *rig) mayStart(want ...int) {
 	}
 }
 
+func TestReplacedImageStandsInUntilItsSuccessorIsWhole(t *testing.T) {
+	r := newRig(t)
+	r.StandIn(1)
+	r.at(1, 2, arriving(0.5))
+	r.mayStart(1)
+	if r.Urgent(r.now) {
+		t.Error("the successor is hurried, though nothing waits for it")
+	}
+	r.at(2, 2, whole)
+	r.mayStart()
+}
+
+func TestStandInEndsAtTheLimitOrWithARollback(t *testing.T) {
+	r := newRig(t)
+	r.StandIn(1)
+	r.at(0, 2, Image{})
+	if overdue := r.at(Limit.Seconds(), 2, Image{}); !slices.Equal(overdue, []int{1}) {
+		t.Errorf("%v are overdue", overdue)
+	}
+	r.Redirected()
+	r.mayStart()
+}
+
 func TestCopyInHandServesUntilTheNewestIsWhole(t *testing.T) {
 	r := newRig(t)
 	r.release(10, 0.8)

@@ -33,6 +33,7 @@ type Tracker[ID comparable] struct {
 	newest     transfer[ID] // of the main revision
 	inHand     transfer[ID]
 	interim    ID
+	calm       bool          // the interim revision was whole here before it was replaced, so the node is not behind
 	wasted     time.Duration // on copies that were overtaken
 	cramped    bool          // the node lacks the memory to serve one image while it copies the next
 }
@@ -76,7 +77,9 @@ func (t *Tracker[ID]) Urgent(now time.Duration) bool {
 			return true
 		}
 	}
-	return len(t.MayStart()) > 0
+	_, interim := t.Interim()
+	_, inHand := t.InHand()
+	return inHand || interim && !t.calm
 }
 
 // MakeWay is for an image that lacks shortBy bytes of memory, while the function's other
