@@ -29,7 +29,10 @@ func (l *loop) syncCache(stored []snapshot.ID) {
 			f.disk = standby.Declines
 		}
 		if f.disk < standby.Idle && time.Since(f.changedAt) < replacedStaysCached && slices.Contains(cache.Copies, f.lastCached) {
-			if replaced, kept := f.record.RevisionOf(f.lastCached); kept && mayCache(view, replaced.Spec) {
+			replaced, kept := f.record.RevisionOf(f.lastCached)
+			// What secrets a renewed snapshot held is no longer on record.
+			renewed := !kept && f.record.Patch != nil && f.record.Patch.Base == f.lastCached && f.record.Spec.Holds == nil
+			if renewed || kept && mayCache(view, replaced.Spec) {
 				spare = append(spare, f.lastCached)
 			}
 		}

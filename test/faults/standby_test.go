@@ -31,7 +31,7 @@ type cache struct {
 }
 
 func startCache(t *testing.T, cluster local.Config, names ...string) *cache {
-	cluster.Args = []string{"--standby-mb=200"}
+	cluster.Args = append(cluster.Args, "--standby-mb=200")
 	var functions []trial.Function
 	for _, name := range names {
 		functions = append(functions, trial.Function{Name: name, Quota: 12, HeapMB: 96, Adjust: func(fn *manifest.Function) { fn.Timeout = 40 * time.Second }})
@@ -124,7 +124,9 @@ func TestNodeKilledWhileDemandOverwritesAnImageServesNoMix(t *testing.T) {
 
 func TestNodeKilledWhileAReleaseOverwritesItsStandbyImageServesNoMix(t *testing.T) {
 	// The second stored copy goes to another site, so the cache must take the release over its slow link.
-	c := startCache(t, fleet(5, 1), checkout)
+	cluster := fleet(5, 1)
+	cluster.Args = []string{"--memory-limit-mb=250"} // or the node would keep the old image until the new one is whole
+	c := startCache(t, cluster, checkout)
 	if stores := c.Deploy(checkout, c.publisher).StoredOn; slices.Contains(stores, c.node) {
 		t.Fatalf("the release is stored on %v, so %s has no need to fetch it", stores, c.node)
 	}
@@ -132,4 +134,32 @@ func TestNodeKilledWhileAReleaseOverwritesItsStandbyImageServesNoMix(t *testing.
 	c.speedUp()
 	restart()
 	c.expectRightAnswers(checkout)
+}
+
+func TestStandbyImageServesASpikeWhileItsSuccessorArrives(t *testing.T) {
+	c := startCache(t, fleet(5, 1), checkout)
+	c.setRate(1)
+	release := c.Deploy(checkout, c.publisher)
+	holds := func(want ...string) func() error {
+		return func() error {
+			var got []string
+			for _, image := range c.Status(c.node).Images {
+				got = append(got, fmt.Sprint(image.Snapshot, image.Whole))
+			}
+			if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+				return fmt.Errorf("%s has %v, not %v", c.node, got, want)
+			}
+			return nil
+		}
+	}
+	clustertest.Eventually(t, holds(fmt.Sprint(c.held.Snapshot, true), fmt.Sprint(release.Snapshot, false)))
+	c.Scale(trial.Hold(checkout, 2, c.node))
+	if running := c.Status(c.node).Instances; len(running) < 2 || running[0].Snapshot != c.held.Snapshot {
+		t.Errorf("%s runs %v, and should run the image that it had", c.node, running)
+	}
+	buyers := c.Offer(checkout, 50, c.node)
+	c.speedUp()
+	clustertest.Eventually(t, holds(fmt.Sprint(release.Snapshot, true)))
+	buyers.AwaitGood(100)
+	buyers.StopLossless()
 }

@@ -51,6 +51,7 @@ func (d *Depot) Cache(m snapshot.Manifest, feed source.Feed, displace []snapshot
 					return err
 				}
 			}
+			d.patchSink(ctx, m, feed, w)
 			if w.Bitmap().Count() == m.Chunks() {
 				return nil
 			}

@@ -42,7 +42,7 @@ func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
 }
 
 // FetchSuccessor is Fetch for a function that has another image here to go on with.
-// It overwrites no image, and evicts none unless the memory limit demands it.
+// It takes the place of no image unless the memory limit demands it.
 func (d *Depot) FetchSuccessor(m snapshot.Manifest, feed source.Feed) error {
 	if len(feed.Lazy) > 0 { // requests wait for it after all
 		return d.Fetch(m, feed)

@@ -90,7 +90,7 @@ func (d *Depot) shortcutLocked(o order) *shortcut {
 	return nil
 }
 
-func (d *Depot) onDiskLocked(id snapshot.ID) bool { return d.copies[id] != nil }
+func (d *Depot) onDiskLocked(id snapshot.ID) bool { return d.copies[id] != nil || d.cache.Has(id) }
 
 // baseLocked returns the image that an order's would take most from, or nil.
 func (d *Depot) baseLocked(o order) *entry {
@@ -145,17 +145,24 @@ func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.
 			patches = append(patches, stored)
 		}
 	}
-	if len(patches) == 0 || d.config.Shortcuts == nil {
+	if len(patches) > 0 {
+		d.patchSink(ctx, m, source.Feed{}, w, patches...)
+	}
+}
+
+// patchSink fills what it can of a file that no request waits for.
+func (d *Depot) patchSink(ctx context.Context, m snapshot.Manifest, feed source.Feed, sink link.Sink, stored ...snapshot.Manifest) {
+	if d.config.Shortcuts == nil || sink.Bitmap().Count() == m.Chunks() {
 		return
 	}
-	o := order{manifest: m, successor: true, shortcuts: d.config.Shortcuts(m.ID(), patches...)}
+	o := order{manifest: m, successor: true, shortcuts: d.config.Shortcuts(m.ID(), stored...)}
 	d.mu.Lock()
 	s := d.pinShortcutLocked(o)
 	d.mu.Unlock()
 	if s != nil {
-		patch, release := d.openPatch(s.patch, source.Feed{})
+		patch, release := d.openPatch(s.patch, feed)
 		defer release()
-		d.take(ctx, s, patch, m, w)
+		d.take(ctx, s, patch, m, sink)
 	}
 }
 

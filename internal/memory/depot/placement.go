@@ -27,9 +27,12 @@ func (d *Depot) placeDemandLocked(o order) (p placement, err error) {
 	}
 	base := d.baseLocked(o) // patching it is quicker than any fetch
 	for _, e := range slices.Backward(d.byWantLocked()) {
-		if d.spareLocked(e) && e != base && !o.successor {
+		if d.spareLocked(e) && (!o.successor || free < need) {
 			p.victims = append(p.victims, e)
 		}
+	}
+	if at := slices.Index(p.victims, base); at >= 0 && free+idle-base.footprint() >= need {
+		p.victims = slices.Delete(p.victims, at, at+1)
 	}
 	p.maxSurplus = free + idle - need
 	return p, nil

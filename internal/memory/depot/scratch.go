@@ -52,6 +52,8 @@ func (d *Depot) fillScratch(ctx context.Context, img *image.Image, feed source.F
 	if stored := d.copyOf(img.ID()); stored != nil {
 		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error { return load(ctx, img, file) })
 		d.condemn(stored, err)
+	} else if d.cache.Has(img.ID()) {
+		err = awaitLoad(ctx, d.cache.Load(ctx, img), img, err)
 	}
 	if err == nil || len(feed.Parents()) == 0 {
 		return err
