@@ -27,7 +27,7 @@ func (d *Depot) placeDemandLocked(o order) (p placement, err error) {
 	}
 	base := d.baseLocked(o) // patching it is quicker than any fetch
 	for _, e := range slices.Backward(d.byWantLocked()) {
-		if d.spareLocked(e) && (!o.successor || free < need) {
+		if o.successor && free < need && e.idle() || !o.successor && d.spareLocked(e) {
 			p.victims = append(p.victims, e)
 		}
 	}
