@@ -138,7 +138,7 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 		img.load()
 	case feed.DiskFirst && n.caches(s):
 		img.fromDisk, img.lazy, img.feed, started.Reason = true, len(feed.Lazy) > 0, feed, "from the disk cache"
-		n.diskRate = n.disk.perSecond
+		n.diskRate, img.pace.perSecond = n.disk.perSecond, math.MaxFloat32
 		img.load()
 	default:
 		if parents := feed.Parents(); len(parents) > 0 {

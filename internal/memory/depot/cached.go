@@ -68,17 +68,20 @@ func (d *Depot) Cache(m snapshot.Manifest, feed source.Feed, displace []snapshot
 // loadOrDownload fills the rest of an image from the disk cache, from other nodes, or from both at once. So a cached
 // copy that is bad, slow or gone costs only the time that it takes to notice.
 func (d *Depot) loadOrDownload(ctx context.Context, e *entry, feed source.Feed) error {
+	d.mu.Lock()
+	awaited := !e.standby
+	d.mu.Unlock()
 	if !d.cache.Has(e.image.ID()) || feed.Remote {
 		err := d.download(ctx, e)
 		if errors.Is(err, link.ErrNoHolder) && d.cache.Has(e.image.ID()) {
-			return awaitLoad(ctx, d.cache.Load(ctx, e.image), e.image, err)
+			return awaitLoad(ctx, d.cache.Load(ctx, e.image, awaited), e.image, err)
 		}
 		return err
 	}
 	if feed.DiskFirst {
 		d.noteLoading(e)
 	}
-	load := d.cache.Load(ctx, e.image)
+	load := d.cache.Load(ctx, e.image, awaited)
 	if feed.DiskFirst {
 		select {
 		case <-load.Behind():
@@ -91,6 +94,7 @@ func (d *Depot) loadOrDownload(ctx context.Context, e *entry, feed source.Feed) 
 	}
 	d.mu.Lock()
 	e.slowed, e.fromCache = true, false // its time will say nothing of either source
+	e.image.SetStandby(e.standby)
 	d.mu.Unlock()
 	err := d.download(ctx, e)
 	if errors.Is(err, link.ErrNoHolder) {
@@ -103,7 +107,8 @@ func (d *Depot) loadOrDownload(ctx context.Context, e *entry, feed source.Feed) 
 func (d *Depot) noteLoading(e *entry) {
 	d.mu.Lock()
 	e.fromDisk, e.fromCache, e.lazy, e.status.LazyPending = true, true, len(e.feed.Lazy) > 0, false
-	e.dropPayloads() // keeping them would double the pages to be made
+	e.image.SetStandby(false) // that pace is for the network's sake
+	e.dropPayloads()          // keeping them would double the pages to be made
 	d.mu.Unlock()
 	d.config.Changed()
 }

@@ -107,6 +107,22 @@ func TestCachedCopyIsEncryptedAndFeedsOthersButIsNotStored(t *testing.T) {
 	f.awaitRight(f.start("a3").fetch(from("a2")))
 }
 
+// swapChunks exchanges a file's last two chunks, which are of one size and are each sound.
+func swapChunks(path string) error {
+	m, err := snapshot.VerifyFile(path, newKey)
+	if err != nil {
+		return err
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	const cipherOverhead = 28
+	size := m.SealSize() + snapshot.ChunkSize + cipherOverhead
+	at := len(file) - 2*size
+	return os.WriteFile(path, slices.Concat(file[:at], file[at+size:], file[at:at+size]), 0o600)
+}
+
 func TestCachedCopyThatIsRottenOrGoneCostsOnlyTime(t *testing.T) {
 	flip := func(at int) func(string) error {
 		return func(path string) error {
@@ -119,10 +135,11 @@ func TestCachedCopyThatIsRottenOrGoneCostsOnlyTime(t *testing.T) {
 		}
 	}
 	for name, spoil := range map[string]func(path string) error{
-		"a chunk":    flip(cachedBytes / 2),
-		"its head":   flip(30),
-		"cut short":  func(path string) error { return os.Truncate(path, cachedBytes/2) },
-		"its folder": func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"a chunk":            flip(cachedBytes / 2),
+		"its head":           flip(30),
+		"two chunks swapped": swapChunks,
+		"cut short":          func(path string) error { return os.Truncate(path, cachedBytes/2) },
+		"its folder":         func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _, n := newCachingFleet(t)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/reserve"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // standbySurplusShare bounds the pages that a standby copy may hold for nothing, as
@@ -108,9 +109,25 @@ func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []
 	}
 	evicted = append(evicted, d.makeRoomLocked(need, reason)...)
 	if blank == nil {
-		img, err := image.New(m)
+		img, err := freshImage(m, o.feed.DiskFirst || o.preload)
 		return img, evicted, err
 	}
 	img, err := image.NewDense(m, blank)
 	return img, evicted, err
+}
+
+// freshImage returns an image that has no pages yet.
+func freshImage(m snapshot.Manifest, fromDisk bool) (*image.Image, error) {
+	if !fromDisk {
+		return image.New(m)
+	}
+	blank, err := image.NewBlank(image.Size{Memory: m.MemoryBytes})
+	if err != nil {
+		return image.New(m) // the kernel has no dense images
+	}
+	img, err := image.NewDense(m, blank)
+	if err == nil {
+		img.MakeHugePages()
+	}
+	return img, err
 }

@@ -53,7 +53,7 @@ func (d *Depot) fillScratch(ctx context.Context, img *image.Image, feed source.F
 		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error { return load(ctx, img, file) })
 		d.condemn(stored, err)
 	} else if d.cache.Has(img.ID()) {
-		err = awaitLoad(ctx, d.cache.Load(ctx, img), img, err)
+		err = awaitLoad(ctx, d.cache.Load(ctx, img, true), img, err)
 	}
 	if err == nil || len(feed.Parents()) == 0 {
 		return err

@@ -322,6 +322,7 @@ func (c *Cache) Open(id snapshot.ID) (*File, error) {
 		c.condemn(one, err)
 		return nil, err
 	}
+	file.TrustCipher()
 	if c.config.WrapReads != nil {
 		file.WrapReads(c.config.WrapReads)
 	}

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// readers is the most goroutines that load one image. Each takes runChunks at a time, which is a huge page's worth.
-	readers, runChunks = 4, 32
+	// At most mostReaders goroutines load one image. Each takes runChunks at a time, which is a huge page's worth.
+	mostReaders, runChunks = 4, 32
 
 	// A load is looked at every lookEvery. It is behind after slowLooks in a row that find every reader waiting for the
 	// disk, and under slowChunks read since the last: that is 330 MB/s of image. After hungLooks with none, it is given
@@ -42,15 +42,19 @@ type Load struct {
 	left []int
 }
 
-// Load starts to fill an image from its copy, and goes on until ctx ends.
-func (c *Cache) Load(ctx context.Context, img *image.Image) *Load {
+// Load starts to fill an image from its copy, and goes on until ctx ends. One that nobody waits for keeps to one core.
+func (c *Cache) Load(ctx context.Context, img *image.Image, awaited bool) *Load {
+	readers := 1
+	if awaited {
+		readers = min(mostReaders, runtime.GOMAXPROCS(0))
+	}
 	l := &Load{cache: c, img: img, behind: make(chan struct{}), ended: make(chan struct{})}
 	l.lag = sync.OnceFunc(func() { close(l.behind) })
 	ctx, cancel := context.WithCancel(ctx)
 	returned := make(chan struct{})
 	go func() {
 		defer close(returned)
-		l.readAll(ctx)
+		l.readAll(ctx, readers)
 	}()
 	go func() {
 		hung := l.watch(returned)
@@ -112,7 +116,7 @@ func (c *Cache) setAside(returned <-chan struct{}) {
 	count(-1)
 }
 
-func (l *Load) readAll(ctx context.Context) {
+func (l *Load) readAll(ctx context.Context, readers int) {
 	file, err := l.cache.Open(l.img.ID())
 	if err != nil {
 		return
@@ -124,16 +128,15 @@ func (l *Load) readAll(ctx context.Context) {
 	file.WrapReads(func(disk io.ReaderAt) io.ReaderAt { return timedDisk{disk, l} })
 
 	var running sync.WaitGroup
-	count := min(readers, runtime.GOMAXPROCS(0))
-	for range count {
+	for range readers {
 		running.Go(func() { l.readRuns(ctx, file, wants) })
 	}
 	running.Wait()
 
-	if l.chunks.Load() >= slowChunks {
+	if readers > 1 && l.chunks.Load() >= slowChunks { // one reader does not keep a disk busy
 		l.cache.mu.Lock()
 		defer l.cache.mu.Unlock()
-		l.cache.rate = float64(l.bytes.Load()) * float64(count) / time.Duration(l.waited.Load()).Seconds()
+		l.cache.rate = float64(l.bytes.Load()) * float64(readers) / time.Duration(l.waited.Load()).Seconds()
 	}
 }
 

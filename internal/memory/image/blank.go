@@ -179,3 +179,8 @@ func (b *Blank) Close() {
 	}
 	*b = Blank{}
 }
+
+// MakeHugePages has a dense image make the pages that its blank lacked, as huge ones, when the first chunk for each comes.
+// That takes no more processor time than small ones, and spares every clone its faults. But that chunk takes a
+// millisecond, so it is for images whose chunks come in order.
+func (img *Image) MakeHugePages() { img.wantsHuge.Store(true) }

@@ -46,6 +46,7 @@ type Image struct {
 	throttle     throttle
 	workingSet   workingSet
 	exposed      atomic.Bool // the memory's file has been handed out, so nothing in it is foreign
+	wantsHuge    atomic.Bool // see MakeHugePages
 	served       atomic.Bool // to an ordinary server, so it is never recycled
 
 	codeReady, whole, lost chan struct{}
@@ -245,7 +246,7 @@ func (img *Image) add(c snapshot.Chunk, relayed bool) error {
 		img.payloads.keep(c.Index, c.Payload)
 	}
 	region, offset, size := img.locate(c.Index)
-	if region == img.memory && img.dense && img.throttle.paced() {
+	if region == img.memory && img.dense && (img.wantsHuge.Load() || img.throttle.paced()) {
 		region.makeHugePage(offset)
 	}
 	// A server is let in only to chunks that have come. A page that one has made too early,

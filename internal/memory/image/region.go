@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +21,8 @@ type region struct {
 	mem    []byte   // the node's shared mapping, in whole pages
 	filler *uffd.FD // registered on mem; nil if the image is dense or no clone can be lazy
 	slots  []slot
-	huge   []atomic.Bool // by huge page: makeHugePage has seen to it
-	extent int64         // the size of the largest image that it has held
+	huge   []sync.Once // by huge page: makeHugePage has seen to it
+	extent int64       // the size of the largest image that it has held
 }
 
 // newRegion returns a region that is all holes.
@@ -72,7 +71,7 @@ func (r *region) closeFiller() error {
 // seal leaves mem as the only way to write to the file.
 func (r *region) seal(file *os.File) (err error) {
 	r.slots = make([]slot, roundUp(int64(len(r.mem)), snapshot.ChunkSize)/snapshot.ChunkSize)
-	r.huge = make([]atomic.Bool, len(r.mem)/hugePageSize)
+	r.huge = make([]sync.Once, len(r.mem)/hugePageSize)
 	if err = memfile.Seal(file); err == nil {
 		r.file, err = memfile.Reopen(file)
 	}
@@ -135,10 +134,12 @@ func (r *region) write(offset int64, c snapshot.Chunk, mend bool) error {
 }
 
 // makeHugePage gives a dense region the huge page around an offset, which a blank
-// would have had. It is too slow for a chunk that somebody may be waiting for.
+// would have had. Others wait meanwhile, as their stores would make it fail.
 func (r *region) makeHugePage(offset int64) {
-	if n := offset / hugePageSize; (n+1)*hugePageSize <= r.extent && !r.huge[n].Swap(true) {
-		_ = populateHuge(r.mem[n*hugePageSize:][:hugePageSize]) // the store that follows makes small ones
+	if n := offset / hugePageSize; (n+1)*hugePageSize <= r.extent {
+		r.huge[n].Do(func() {
+			_ = populateHuge(r.mem[n*hugePageSize:][:hugePageSize]) // the store that follows makes small ones
+		})
 	}
 }
 

@@ -23,3 +23,8 @@ func (m Manifest) FileBytes() int64 {
 
 // WrapReads has chunks read through wrap's result, which may time the disk. Call it before any is read.
 func (f *File) WrapReads(wrap func(io.ReaderAt) io.ReaderAt) { f.r = wrap(f.r) }
+
+// TrustCipher has WithChunk take a chunk that the cipher authenticates, without hashing it again. A copy's key is its own
+// and is bound to the snapshot's name, and a Writer encrypts only verified chunks, each with its index. So only a holder
+// of the store's key could make another chunk pass. A copy in the clear is still hashed.
+func (f *File) TrustCipher() { f.trusted = f.cipher != nil }

@@ -55,6 +55,24 @@ func (m Manifest) SealSize() int { return headSize + m.depth()*hashSize }
 
 // Open verifies that a sealed chunk belongs to the snapshot.
 func (m Manifest) Open(sealed []byte) (Chunk, error) {
+	c, err := m.parse(sealed)
+	if err != nil {
+		return Chunk{}, err
+	}
+	// The payload is checked as it travels, so nothing unverified ever reaches a
+	// decompressor.
+	want := digest(c.Seal[packedHashAt:])
+	if c.Raw() {
+		want = digest(c.Seal[plainHashAt:])
+	}
+	if hash(c.Payload) != want || rootOf(hash(c.Seal[:headSize]), c.Index, c.Seal[headSize:]) != m.Root {
+		return Chunk{}, fmt.Errorf("%w: number %d does not match the manifest", ErrBadChunk, c.Index)
+	}
+	return c, nil
+}
+
+// parse checks no more of a sealed chunk than its index and its length.
+func (m Manifest) parse(sealed []byte) (Chunk, error) {
 	if len(sealed) <= m.SealSize() {
 		return Chunk{}, fmt.Errorf("%w: cut off after %d bytes", ErrBadChunk, len(sealed))
 	}
@@ -66,15 +84,6 @@ func (m Manifest) Open(sealed []byte) (Chunk, error) {
 	_, _, c.size = m.Extent(c.Index)
 	if len(c.Payload) > c.size {
 		return Chunk{}, fmt.Errorf("%w: number %d has the wrong length", ErrBadChunk, index)
-	}
-	// The payload is checked as it travels, so nothing unverified ever reaches a
-	// decompressor.
-	want := digest(c.Seal[packedHashAt:])
-	if c.Raw() {
-		want = digest(c.Seal[plainHashAt:])
-	}
-	if hash(c.Payload) != want || rootOf(hash(c.Seal[:headSize]), c.Index, c.Seal[headSize:]) != m.Root {
-		return Chunk{}, fmt.Errorf("%w: number %d does not match the manifest", ErrBadChunk, index)
 	}
 	return c, nil
 }

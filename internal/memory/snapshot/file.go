@@ -43,6 +43,7 @@ type File struct {
 	order    []int
 	spans    []span      // by chunk index
 	cipher   cipher.AEAD // nil if it is in the clear
+	trusted  bool        // see TrustCipher
 	outdated bool        // it is not under the first of the keys that it was opened with
 }
 
@@ -172,7 +173,11 @@ func (f *File) WithChunk(i int, use func(Chunk) error) error {
 			return fmt.Errorf("%w: %w: number %d cannot be decrypted", ErrBadFile, ErrBadChunk, i)
 		}
 	}
-	c, err := f.manifest.Open(sealed)
+	open := f.manifest.Open
+	if f.trusted {
+		open = f.manifest.parse
+	}
+	c, err := open(sealed)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadFile, err)
 	}

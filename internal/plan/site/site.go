@@ -18,17 +18,17 @@ import (
 // A Planner remembers a site's plans between steps. Tell it of each report with
 // HearReport and of the lead's plans with HearPlan, and call Step at every period.
 type Planner struct {
-	policy     plan.Policy
-	random     *rand.Rand
-	states     map[string]*function
-	standbyAt  time.Duration // when standby copies may next be ordered
-	exchangeAt time.Duration // and when cached ones may make way for others
+	policy    plan.Policy
+	random    *rand.Rand
+	states    map[string]*function
+	standbyAt time.Duration // when standby copies may next be ordered
+	surgedAt  time.Duration // when any function's demand last surged
 }
 
 // New takes the last orders that this node had from an earlier planner. It carries
 // on with those until it hears from the lead.
 func New(policy plan.Policy, random *rand.Rand, inherited []plan.Order) *Planner {
-	p := &Planner{policy: policy, random: random, states: map[string]*function{}}
+	p := &Planner{policy: policy, random: random, states: map[string]*function{}, surgedAt: math.MinInt64 / 2}
 	for _, last := range inherited {
 		p.state(last.Function).plan = plan.SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites, Further: last.Routes.Further}
 	}

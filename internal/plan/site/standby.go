@@ -55,14 +55,14 @@ type standbyCopy struct {
 
 // planStandby adds to the orders that the surveys have made.
 func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
-	moving := p.noteUnrest(all)
+	stop := p.noteUnrest(all)
 	surveys := slices.DeleteFunc(slices.Clone(all), func(s *survey) bool { return plan.FunctionOf(s.fn.Name) != s.fn.Name })
 	for _, s := range surveys {
-		s.followStandbyCopies(moving)
+		s.followStandbyCopies(stop)
 	}
 	sites := p.standbySites(surveys)
 	worths := sites[memory].Worths()
-	if p.Now >= p.standbyAt {
+	if p.Now >= p.standbyAt && !stop {
 		p.standbyAt = p.Now + tuning.IdlePeriod
 		p.improveStandby(surveys, sites)
 	}
@@ -71,7 +71,7 @@ func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
 			functions := orders[n.index]
 			order := &functions[slices.IndexFunc(functions, func(o plan.Order) bool { return o.Function == s.fn.Name })]
 			order.Worth = float32(worths[n.index][f])
-			order.StopStandby = moving && (n.Standby == standby.Filling || n.Disk == standby.Filling)
+			order.StopStandby = stop && (n.Standby == standby.Filling || n.Disk == standby.Filling)
 			if c := s.standby.copies[destination{n.Name, memory}]; c != nil && !c.confirmed {
 				order.Standby = &c.Fetch
 			}
@@ -82,25 +82,38 @@ func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
 	}
 }
 
-// noteUnrest puts standby copies off, and reports whether images are moving for demand.
-func (p *step) noteUnrest(all []*survey) (moving bool) {
+// noteUnrest puts standby copies off, and reports whether demand needs the links and cores that they take.
+func (p *step) noteUnrest(all []*survey) bool {
+	moving := false
 	for _, s := range all {
 		moving = moving || s.plan.Expecting || slices.ContainsFunc(s.members, (*surveyed).receiving)
 		if moving || s.entry.Surging() || s.standby.snapshot != s.fn.Snapshot {
 			s.standby.snapshot, p.standbyAt = s.fn.Snapshot, p.Now+tuning.StandbyCalm
 		}
 		if s.entry.Surging() {
-			p.exchangeAt = p.Now + tuning.CacheCalm
+			p.surgedAt = p.Now
 		}
 	}
-	return moving
+	return moving || p.inSpike(all)
+}
+
+// inSpike says that demand has just surged, and is large for the site.
+func (p *step) inSpike(all []*survey) bool {
+	var wanted, room int
+	for _, s := range all {
+		wanted += max(0, s.want-1) // any trickle has one instance
+	}
+	for _, n := range p.Nodes {
+		room += n.Heat.Room
+	}
+	return p.Now < p.surgedAt+tuning.Horizon && float64(wanted) > tuning.SpikeShare*float64(room)
 }
 
 // followStandbyCopies forgets those that have ended, and the orders that have lapsed.
-func (s *survey) followStandbyCopies(moving bool) {
+func (s *survey) followStandbyCopies(stop bool) {
 	maps.DeleteFunc(s.standby.copies, func(to destination, c *standbyCopy) bool {
 		n := s.member(to.node)
-		if n == nil || moving || c.Snapshot != s.fn.Snapshot {
+		if n == nil || stop || c.Snapshot != s.fn.Snapshot {
 			return true
 		}
 		if n.holding(to.tier) == standby.Filling {
@@ -136,7 +149,7 @@ func (s *survey) mayTake(n *surveyed, t tier) bool {
 
 // standbySites describes each tier of the site. Each sees what is done to the other's Holds.
 func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
-	sites[disk].Disk, sites[disk].Settled = true, p.Now < p.exchangeAt
+	sites[disk].Disk, sites[disk].Settled = true, p.Now < p.surgedAt+tuning.CacheCalm
 	for _, n := range p.Nodes {
 		inMemory := slices.Repeat([]standby.Holding{standby.Declines}, len(surveys))
 		onDisk, room := slices.Clone(inMemory), n.Heat.Room

@@ -21,8 +21,8 @@ const (
 	// firstCopy and surplusCopy scale a copy's worth, by more than demands differ.
 	firstCopy, surplusCopy = 1e12, 1e-12
 	// Demand can take any image out of memory, and a restart takes all. So a site's first copy on a disk is worth
-	// firstOnDisk however many are in memory, and each further one backup of what it would be worth alone.
-	firstOnDisk, backup = 1e6, 0.25
+	// firstOnDisk more however many are in memory, and the k-th backup/k more.
+	firstOnDisk, backup = 1, 0.25
 	// margin is how much more a copy must be worth than one that it displaces, so
 	// that a small change in demand moves nothing.
 	margin = 1.25
@@ -51,6 +51,7 @@ const (
 	Filling          // it is on its way
 	Idle             // it is there, and counts against the limit
 	Resident         // it is outside the limit: in memory for steady use, or on the disk as a stored copy
+	Pressing         // as Idle, but demand has just asked for it, so its node would not give it up
 )
 
 // A Node is one of the site's.
@@ -242,7 +243,10 @@ func (s Site) makeRoom(supplies []supply, n Node, bytes int64, worth float64) (v
 	var idle []int
 	for f, holding := range n.Holds {
 		if holding == Idle {
-			idle, free = append(idle, f), free-s.Functions[f].Bytes
+			idle = append(idle, f)
+		}
+		if holding == Idle || holding == Pressing {
+			free -= s.Functions[f].Bytes
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b int) int { return cmp.Compare(s.worth(supplies, a, n), s.worth(supplies, b, n)) })

@@ -10,7 +10,7 @@ import (
 )
 
 // parse takes one word for each node, with one letter for each function: . lacks,
-// x declines, i idle, R resident. Every image has 1 byte, and every node room for 8.
+// x declines, i idle, R resident, p pressing. Every image has 1 byte, and every node room for 8.
 func parse(limit int64, demands []float64, nodes string) Site {
 	var s Site
 	for _, demand := range demands {
@@ -26,7 +26,7 @@ func parse(limit int64, demands []float64, nodes string) Site {
 	return s
 }
 
-const letters = ".xfiR"
+const letters = ".xfiRp"
 
 func (s Site) String() string {
 	var words []string
@@ -69,6 +69,7 @@ func TestWhatASiteComesToHold(t *testing.T) {
 		{"further copies follow demand", 1, []float64{30, 10}, ".. .. .. ..", "i. .i i. i."},
 		{"a running copy counts, and takes no standby memory", 1, []float64{10, 10}, "R. .. ..", "Ri .i i."},
 		{"copies that a spike left give way", 1, []float64{10, 10}, "i. i. i. i.", ".i .i i. i."},
+		{"unless demand has just asked for them", 1, []float64{10, 10}, "p. p. i. p.", "p. p. .i p."},
 		{"a small difference moves nothing", 1, []float64{10, 11}, "i. i. .i", "i. i. .i"},
 		{"a node that declines is passed over", 1, []float64{10}, "x .", "x i"},
 		{"no memory, no copies", 0, []float64{10}, ". .", ". ."},
@@ -91,8 +92,8 @@ func TestWhatASitesDisksComeToHold(t *testing.T) {
 		{"all that fits is everywhere", 2, false, []float64{1, 100}, "i. .i", ".. ..", "ii ii"},
 		{"a disk has what its node's memory lacks", 1, false, []float64{10, 10}, "i. .i i. .i", ".. .. .. ..", ".i i. .i i."},
 		{"what no memory has comes first", 1, false, []float64{1000, 1}, "i.", "..", ".i"},
-		{"then one copy that no eviction can take", 1, false, []float64{1000, 1}, ".i .i .i", ".. .. ..", "i. .i i."},
-		{"a stored copy is such a one", 1, false, []float64{1000, 1}, ".i .i .i", ".R .. ..", "iR i. i."},
+		{"then one copy that no eviction can take", 1, false, []float64{10, 10}, ".i .i .i", ".. .. ..", "i. .i i."},
+		{"a stored copy is such a one", 1, false, []float64{10, 10}, ".i .i .i", ".R .. ..", "iR i. i."},
 		{"disks follow a change in memory", 1, false, []float64{10, 10}, "i. .i i. .i", "i. .i i. .i", ".i i. .i i."},
 		{"but not soon after a surge", 1, true, []float64{10, 10}, "i. .i i. .i", "i. .i i. .i", "i. .i i. .i"},
 		{"when a first copy still finds a place", 1, true, []float64{10, 10}, "i. .i", "i. i.", ".i i."},

@@ -80,6 +80,8 @@ func (u *Use) Holding(now time.Duration, whole, filling, kept bool) Holding {
 		return Filling
 	case whole && (kept || u.running && now >= u.runningSince+residentAfter):
 		return Resident
+	case whole && now < u.pressingUntil:
+		return Pressing
 	case whole:
 		return Idle
 	case now < u.declinedUntil:
