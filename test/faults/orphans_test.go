@@ -107,9 +107,16 @@ func TestHundredsOfOrphansAreRescuedByAnotherHolder(t *testing.T) {
 		t.Errorf("%d of %d clones were rescued", alive, len(b.clones))
 	}
 	t.Logf("the buyers' requests ended as %v", b.buyers.Stop().Endings())
+	// The news of a death takes time to cross a link. A gateway has it at the latest when it passes it on to a buyer.
+	knewAt := map[string]time.Duration{}
+	for _, r := range b.buyers.Stop() {
+		if at, knew := knewAt[r.Node]; r.Code == "node_lost" && (!knew || r.Done < at) {
+			knewAt[r.Node] = r.Done
+		}
+	}
 	for _, r := range b.buyers.Stop() {
 		// The parent may have been running some of them itself.
-		if r.MayHaveRun && (r.Code != "node_lost" || r.Sent > killedAt) {
+		if r.MayHaveRun && (r.Code != "node_lost" || r.Sent > max(killedAt, knewAt[r.Node])) {
 			t.Fatalf("a request that was in a clone failed: %+v", r)
 		}
 	}
