@@ -14,7 +14,7 @@ build:
 	go build -o bin/ ./cmd/...
 
 # The packages that run many clusters or servers, which take most of the time.
-LONG := /test/(bots|conformance|e2e|faults|images|netns|ops|process|servers|starts)$$|/lab/(bench|fleet)$$|/runtime/process$$
+LONG := /test/(bots|conformance|e2e|faults|images|netns|ops|process|servers|starts)$$|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
 # Of those, these count the buyers that an attack costs and the bytes that a copy takes. Both
 # depend on the nodes having processors, so they run when the others have ended.
 APART := /test/(bots|netns)$$
