@@ -14,6 +14,7 @@ const reachPatience = time.Second
 // stays ready while it can serve any function, unless a check names the one that it is about.
 func (l *loop) syncReach() {
 	nodes, sites := l.agent.Unreachable()
+	sites = slices.DeleteFunc(slices.Clone(sites), l.catalog.View().SiteIsOut)
 	if old := l.cuts.Load(); !slices.Equal(nodes, old.nodes) || !slices.Equal(sites, old.sites) {
 		l.cuts.Store(&cuts{nodes, sites})
 		l.Log.Info("the reach has changed", "through_others", nodes, "unreachable_sites", sites)

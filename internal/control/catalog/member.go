@@ -35,6 +35,11 @@ type Member struct {
 // counts is false for a member that must register anew before it serves.
 func (m Member) counts() bool { return !m.Fenced && !m.TooOld }
 
+// SiteIsOut reports whether all of a site's nodes are kept out for their version, so that their silence says nothing of the network.
+func (v *View) SiteIsOut(site string) bool {
+	return !slices.ContainsFunc(v.Members, func(m Member) bool { return m.Site == site && !m.TooOld })
+}
+
 func searchMembers(sorted []Member, name string) (int, bool) {
 	return slices.BinarySearchFunc(sorted, name, func(m Member, name string) int { return cmp.Compare(m.Name, name) })
 }
