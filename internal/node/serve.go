@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/peer/lobby"
 	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/telemetry/metrics"
@@ -27,7 +28,7 @@ func (n *node) serve(stop context.Context) error {
 	scrape := metrics.Handler(n.gather)
 	publisher := publish.New(publish.Config{
 		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
-		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now,
+		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now, FetchImage: oci.Fetch,
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)

@@ -41,6 +41,9 @@ type Runtime interface {
 	Close() error
 }
 
+// MaxArtifactBytes bounds what a client may send for a deploy.
+const MaxArtifactBytes = 16 << 30
+
 // A CloneSpec says what to clone and who the clone will be.
 type CloneSpec struct {
 	ID       string // unique across the fleet and across restarts
@@ -125,6 +128,9 @@ type Pipeliner interface {
 	// ErrOccupied.
 	InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
 }
+
+// ErrBreaksContract matches an error from Warm that says the program was seen to break the rules for clones.
+var ErrBreaksContract = errors.New("the function does not meet the rules of `clone:`")
 
 // ErrOccupied means that the function never saw the request, and that the
 // instance is still in use.

@@ -71,6 +71,7 @@ func TestImportsPointDownWithinAndAcrossGroups(t *testing.T) {
 	aboveRequests := []string{"control/api", "control/publish", "control/fence", "control/web", "peer/wallclock", "telemetry/metrics"}
 	aboveRuntimes := append([]string{"serve", "peer/mesh"}, aboveRequests...)
 	barred := map[string][]string{
+		"control":           {"runtime/process", "runtime/wasm", "runtime/preflight"},
 		"serve":             aboveRequests,
 		"peer/mesh":         aboveRequests,
 		"runtime":           aboveRuntimes,

@@ -7,14 +7,14 @@ import (
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 )
 
 // warnOfOtherLimits names the functions that limit one of a function's hosts differently.
 func warnOfOtherLimits(view *catalog.View, fn manifest.Function, warn func(string)) {
 	for _, host := range slices.Sorted(maps.Keys(fn.ConnectionLimits)) {
 		for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
-			own, other := fn.ConnectionLimits[host], egress.LimitOf(view.Functions[name].Spec.ConnectionLimits, host)
+			own, other := fn.ConnectionLimits[host], outbound.LimitOf(view.Functions[name].Spec.ConnectionLimits, host)
 			if name != fn.Name && other > 0 && other != own {
 				warn(fmt.Sprintf("%s limits the connections to %s to %d, and this function to %d. They share them, and the lower limit holds", name, host, other, own))
 			}

@@ -12,7 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forktree/forktree/internal/memory/image/memfile"
-	"github.com/forktree/forktree/internal/runtime/process/rootfs"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // uploadLife is how long an upload waits for its deploy, which a client sends at once.
@@ -43,7 +43,7 @@ func (u *uploads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		arrived()
 	}()
 	content, release, err := memfile.Fill("forktree-upload", func(file *os.File) error {
-		_, err := io.Copy(file, http.MaxBytesReader(w, r.Body, rootfs.MaxBytes))
+		_, err := io.Copy(file, http.MaxBytesReader(w, r.Body, runtime.MaxArtifactBytes))
 		return err
 	})
 	name := rand.Text()
@@ -53,7 +53,7 @@ func (u *uploads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	u.mu.Unlock()
 	if err != nil {
-		http.Error(w, fmt.Sprintf("receiving the function, which may have up to %d GiB: %v", rootfs.MaxBytes>>30, err), http.StatusBadRequest)
+		http.Error(w, fmt.Sprintf("receiving the function, which may have up to %d GiB: %v", runtime.MaxArtifactBytes>>30, err), http.StatusBadRequest)
 		return
 	}
 	time.AfterFunc(uploadLife, func() {

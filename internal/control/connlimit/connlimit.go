@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
-	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -142,10 +142,10 @@ func (l *Limiter) Acquire(ctx context.Context, name string, limit int) (release 
 
 // limitOf returns the lowest limit for a host among a function's revisions in use, or 0.
 func limitOf(fn catalog.Function, host string) int {
-	limit := egress.LimitOf(fn.Spec.ConnectionLimits, host)
+	limit := outbound.LimitOf(fn.Spec.ConnectionLimits, host)
 	for _, p := range fn.Previous {
 		if p.Generation == fn.Canary.Revision && p.Kept != nil {
-			if other := egress.LimitOf(p.Kept.Spec.ConnectionLimits, host); limit == 0 || other > 0 && other < limit {
+			if other := outbound.LimitOf(p.Kept.Spec.ConnectionLimits, host); limit == 0 || other > 0 && other < limit {
 				limit = other
 			}
 		}

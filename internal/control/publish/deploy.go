@@ -10,7 +10,6 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/process/oci"
 )
 
 // ErrOneNode is why a cluster of one node cannot deploy.
@@ -45,7 +44,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 		return catalog.Function{}, err
 	}
 	if fn.Image != "" {
-		bundle, release, err := oci.Fetch(ctx, &fn, artifact, progress)
+		bundle, release, err := p.config.FetchImage(ctx, &fn, artifact, progress)
 		if err != nil {
 			return catalog.Function{}, err
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
@@ -40,6 +41,10 @@ type Config struct {
 	Events  *event.Log
 	Log     *slog.Logger     // default slog.Default
 	Now     func() time.Time // the agreed time of day; default time.Now
+
+	// FetchImage turns what a client sent for a container image into the artifact, which lasts until release is called.
+	FetchImage func(ctx context.Context, fn *manifest.Function, sent []byte,
+		progress func(step string, done, total int64)) (artifact []byte, release func(), err error)
 
 	// Step, if set, is called after each of Steps. It lets the lab crash a
 	// node between any two.

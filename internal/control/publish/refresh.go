@@ -13,7 +13,6 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/preflight"
 )
 
 // Refresh is Deploy for a snapshot that is made from the function's main revision: by its
@@ -88,7 +87,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 		return catalog.Function{}, fmt.Errorf("reading the function's files from its snapshot: %w", err)
 	}
 	c, err := p.start(ctx, &r.Spec, rollout, artifact, rollout.Renews != snapshot.ID{}, progress)
-	if _, refused := errors.AsType[preflight.Finding](err); refused && r.Spec.Clone.Mode == manifest.CloneImplied {
+	if errors.Is(err, runtime.ErrBreaksContract) && r.Spec.Clone.Mode == manifest.CloneImplied {
 		// Its manifest cannot be amended here, and must not keep it on a former password or on old prices.
 		warning := fmt.Sprintf("revision %d was cloned before `clone:` existed, and does not meet its rules, so it now runs as replicas. "+
 			"To have clones again, deploy it with `clone:`", r.Number)

@@ -71,3 +71,13 @@ func listed(hosts []string, hostport, usualPort string) bool {
 	}
 	return false
 }
+
+// LimitOf returns the lowest of a manifest's connection_limits that covers a host, or 0.
+func LimitOf(limits map[string]int, target string) (limit int) {
+	for pattern, n := range limits {
+		if (limit == 0 || n < limit) && Lists([]string{pattern}, target) {
+			limit = n
+		}
+	}
+	return limit
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // A Finding is one reason to refuse a deploy, with the line of the manifest that would lift it.
@@ -24,6 +25,8 @@ type Finding struct {
 }
 
 func (f Finding) Error() string { return refusal{f}.Error() }
+
+func (Finding) Is(target error) bool { return target == runtime.ErrBreaksContract }
 
 // Join makes one refusal of all that a deploy's checks have returned, so that the author needs one round of changes.
 // It merges the lines of Findings, keeps any other error as it is, and returns nil if all are nil.

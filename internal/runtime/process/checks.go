@@ -9,7 +9,6 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/preflight"
-	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
@@ -92,7 +91,7 @@ func floodWarnings(fn manifest.Function, open hostCounts) (warnings []string) {
 	databasePorts := []string{"5432", "6432", "3306", "27017", "6379"}
 	for _, host := range open.hosts() {
 		_, port, _ := net.SplitHostPort(host)
-		each, limit := open[host], egress.LimitOf(fn.ConnectionLimits, host)
+		each, limit := open[host], outbound.LimitOf(fn.ConnectionLimits, host)
 		switch all := each * fn.Quota; {
 		case limit == 0 && all > few && slices.Contains(databasePorts, port):
 			warnings = append(warnings, fmt.Sprintf("the server keeps %d open to %s, so its quota of %d would open %d connections there. "+

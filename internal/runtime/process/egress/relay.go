@@ -189,7 +189,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		dials++
 		places <- struct{}{}
 		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target()}
-		c.limited = s.relay.Permits != nil && LimitOf(s.config.Limits, c.target) > 0
+		c.limited = s.relay.Permits != nil && outbound.LimitOf(s.config.Limits, c.target) > 0
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
 			s.serve(c, g, first, route.Target())
@@ -264,18 +264,8 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	c.carry(s.config.Tap)
 }
 
-// LimitOf returns the lowest of a manifest's connection_limits that covers a host, or 0.
-func LimitOf(limits map[string]int, target string) (limit int) {
-	for pattern, n := range limits {
-		if (limit == 0 || n < limit) && outbound.Lists([]string{pattern}, target) {
-			limit = n
-		}
-	}
-	return limit
-}
-
 func (s *Session) awaitPermit(target string) (release func(), err error) {
-	limit := LimitOf(s.config.Limits, target)
+	limit := outbound.LimitOf(s.config.Limits, target)
 	if limit == 0 || s.relay.Permits == nil {
 		return func() {}, nil
 	}

@@ -7,6 +7,8 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+
+	"github.com/forktree/forktree/internal/runtime/outbound"
 )
 
 // maxNames bounds the hosts that one instance may reach by way of wildcards. Each costs
@@ -52,7 +54,7 @@ func (s *Session) open() error {
 // mergeLoopback leaves one route for a port that is allowed under both localhost and 127.0.0.1, which the
 // server cannot tell apart. It has the name with the lower limit, or else the one that is listed first.
 func mergeLoopback(routes []Route, limits map[string]int) (merged []Route) {
-	limit := func(r Route) int { return cmp.Or(LimitOf(limits, r.Target()), math.MaxInt) }
+	limit := func(r Route) int { return cmp.Or(outbound.LimitOf(limits, r.Target()), math.MaxInt) }
 	for _, route := range routes {
 		twin := slices.IndexFunc(merged, func(r Route) bool { return r.Inside == route.Inside && r.Inside.Addr() == localhost })
 		if twin < 0 {
