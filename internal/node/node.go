@@ -222,8 +222,8 @@ func (n *node) dialer(protocol string) func(context.Context, string) (net.Conn, 
 		if err != nil && member.TooOld {
 			return nil, fmt.Errorf("its version of forktree is too old for this cluster, so upgrade it (%w)", err)
 		}
-		if near, ok := conn.(*transport.Conn); ok && protocol == transport.Pages && member.Site == n.Site {
-			near.KeepQueuesShort()
+		if pages, ok := conn.(*transport.Conn); ok && protocol == transport.Pages {
+			n.transport.KeepQueuesShort(pages, member.Site == n.Site)
 		}
 		return conn, err
 	}

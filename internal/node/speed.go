@@ -19,6 +19,7 @@ func (l *loop) testSpeed(peers []string) {
 	}
 	dialling.Wait()
 	if rate, err := speedtest.Run(slices.DeleteFunc(conns, func(c net.Conn) bool { return c == nil })); err == nil {
+		l.transport.Tested(rate)
 		l.do(func() { l.agent.Tested(l.now(), rate) })
 	}
 }

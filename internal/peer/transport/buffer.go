@@ -38,16 +38,13 @@ func widenSendBuffer(conn net.Conn) {
 	}
 }
 
-// KeepQueuesShort limits the bytes that a nearby peer may have on their way to this
-// end. What a short path cannot hold only waits in its queues, and page faults and
-// forwarded requests wait behind it.
-func (c *Conn) KeepQueuesShort() { KeepQueuesShort(c.NetConn()) }
+// KeepQueuesShort lets the peer of a plain connection have ShortWindow on its way to this end.
+func KeepQueuesShort(conn net.Conn) { clampWindow(conn, ShortWindow) }
 
-// KeepQueuesShort does the same for a plain connection.
-func KeepQueuesShort(conn net.Conn) {
+func clampWindow(conn net.Conn, window int) {
 	// Fixing the buffer stops the kernel's tuning, which would lift the clamp.
-	setOption(conn, unix.SOL_SOCKET, unix.SO_RCVBUF, ShortWindow)
-	setOption(conn, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, ShortWindow)
+	setOption(conn, unix.SOL_SOCKET, unix.SO_RCVBUF, window)
+	setOption(conn, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, window)
 }
 
 // KeepLittleUnsent has writes wait rather than line up in the kernel, so that

@@ -23,7 +23,7 @@ func TestPagesGetTheLargerOfThePermittedAndTheTunedBuffer(t *testing.T) {
 
 func TestAShortWindowOutlastsTheKernelsTuning(t *testing.T) {
 	dialed, accepted := connect(t, nil, Pages)
-	dialed.(*Conn).KeepQueuesShort()
+	start(t, "c", nil).KeepQueuesShort(dialed.(*Conn), true)
 	const sent = 64 << 20
 	go accepted.Write(make([]byte, sent))
 	_, err := io.CopyN(io.Discard, dialed, sent)

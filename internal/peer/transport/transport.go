@@ -47,6 +47,7 @@ type Transport struct {
 	config   Config
 	listener net.Listener
 	closed   chan struct{}
+	intake   intake
 
 	mu        sync.Mutex // guards the fields below
 	handlers  map[string]func(net.Conn, string)
@@ -73,6 +74,7 @@ func New(config Config) (*Transport, error) {
 		config:    config,
 		listener:  listener,
 		closed:    make(chan struct{}),
+		intake:    intake{streams: map[*wire]*inflow{}},
 		handlers:  map[string]func(net.Conn, string){},
 		serverTLS: config.Credentials.ServerTLS(),
 		wires:     map[*wire]struct{}{},
@@ -197,6 +199,7 @@ func (t *Transport) track(raw net.Conn) (*wire, error) {
 	}
 	w := &wire{Conn: raw}
 	w.forget = func() {
+		t.intake.forget(w)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		delete(t.wires, w)
