@@ -42,6 +42,7 @@ func (n *Network) wrap(socket *net.TCPConn, peer int, kind byte, dialled bool) (
 		socket.Close()
 		return nil, &net.OpError{Op: "open", Net: "tcp", Err: err}
 	}
+	leaveUnpaced(socket)
 	c := &conn{socket: rawio.Wrap(socket), model: n.model, self: n.self, peer: peer, dialled: dialled, opened: now()}
 	c.out = outbox{timer: t, flow: flow{path: n.model.path(n.self, peer)}}
 	if kind == kindLazy {

@@ -93,6 +93,14 @@ func choosePortOnConnect(_, _ string, raw syscall.RawConn) error {
 	})
 }
 
+// leaveUnpaced keeps the kernel from pacing again, as BBR would, what the model has paced.
+func leaveUnpaced(socket *net.TCPConn) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		// Every kernel has Reno, and permits it to every user.
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
+	}
+}
+
 func (m *Model) nodeAt(addr string) (node int, ok bool) {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil || host != "localhost" && !net.ParseIP(host).IsLoopback() {
