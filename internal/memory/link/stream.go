@@ -18,9 +18,9 @@ import (
 )
 
 // receiversPerFetch is how many goroutines take in a fetch's bulk chunks, unless
-// it has more parents. One core manages about 7 Gbit/s, and each further
+// it has more parents. One core manages 4 to 7 Gbit/s, and each further
 // goroutine is one more for a request to queue behind.
-const receiversPerFetch = 4
+const receiversPerFetch = 6
 
 var frameBuffers = sync.Pool{New: func() any { return new([snapshot.MaxSealedSize]byte) }}
 
@@ -100,10 +100,19 @@ func (s *stream) run() {
 	}
 	// The receivers take turns to read a frame, and each verifies and fills its
 	// own while the next one reads. So a chunk stays in one core's cache.
-	for range min(receiversPerFetch/int(max(1, f.sources.Load()+f.peers.Load())), runtime.GOMAXPROCS(0)) - 1 {
+	for range min(receivers(s.hello.peer, int(f.sources.Load()), int(f.peers.Load())), runtime.GOMAXPROCS(0)) - 1 {
 		f.running.Go(func() { s.receive(nil) })
 	}
 	s.receive(nil)
+}
+
+// receivers gives a stream as large a share of them as it has of the chunks. Each peer
+// brings as many as all the node's sources together.
+func receivers(fromPeer bool, sources, peers int) int {
+	if fromPeer {
+		return (receiversPerFetch + peers) / (peers + 1)
+	}
+	return max(1, receiversPerFetch/(peers+1)/max(1, sources))
 }
 
 func (s *stream) connect() error {
