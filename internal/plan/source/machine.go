@@ -262,6 +262,7 @@ func (m *Machine) open(c *conn) *conn {
 		} else {
 			c.offeredAt = make([]time.Duration, m.runs())
 		}
+		c.queue = queueFor(len(m.peers))
 		c.fit(0, m.config.ChunkBytes)
 		m.askAhead(c) // behind the hello, which saves a round trip
 	}

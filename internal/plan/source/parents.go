@@ -92,6 +92,7 @@ func (m *Machine) regroup(feed Feed) {
 	m.peers = m.candidates(feed.Peers[:min(len(feed.Peers), MaxPeers)])
 	m.endRound()
 	for _, c := range slices.Clone(m.conns) {
+		c.queue = queueFor(len(m.peers))
 		if c.peer && !slices.Contains(m.peers, c.node) {
 			m.close(c)
 		}

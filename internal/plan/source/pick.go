@@ -20,6 +20,9 @@ const (
 	// would be lagFactor times slower than one source.
 	lagFactor = 4
 
+	// A window is refilled in so many lots.
+	lotsPerWindow = 8
+
 	// A fault promotes so many runs on either side of its own.
 	neighbourRuns = 1
 )
@@ -218,14 +221,14 @@ func (m *Machine) peersHeard() time.Duration {
 }
 
 // refill asks a parent for as much as its window allows. It waits until a whole run
-// fits, since every ask costs a packet.
+// and a whole lot fit, since every packet of asks wakes both ends.
 func (m *Machine) refill(c *conn) {
 	if c.role == Bulk && !c.accepted && !c.stalled {
 		m.askAhead(c)
 	}
 	spare := c.spare()
 	worthAsking := func() bool { return spare >= m.leastAsk(c) }
-	if !c.serving() || c.leaving || !worthAsking() || !c.peer && m.meetingPeers() {
+	if !c.serving() || c.leaving || !worthAsking() || spare < int(c.size)/lotsPerWindow || !c.peer && m.meetingPeers() {
 		return
 	}
 	open := m.scratch

@@ -11,6 +11,10 @@ const (
 	// covers a parent or child that is briefly kept from its cores, and is also the
 	// longest that a chunk which has become urgent waits behind others.
 	queueTime = 40 * time.Millisecond
+	// In a group of more than fewPeers the others fill the link while one is kept from its cores.
+	// There the queue is shorter, so that chunks cross the site sooner.
+	fewPeers       = 4
+	leastQueueTime = 8 * time.Millisecond
 
 	// A window starts at firstWindowBytes, or at what firstRate needs on a long path.
 	firstWindowBytes = 512 << 10
@@ -26,6 +30,7 @@ type window struct {
 	asks              []ask // oldest first
 	size, least, most float64
 
+	queue     time.Duration // see queueFor
 	roundTrip time.Duration // the shortest seen
 	latency   time.Duration // from asking to receiving, smoothed
 	waited    time.Duration // the same, for chunks that were asked for ahead of their offer
@@ -37,6 +42,10 @@ type ask struct {
 	at    time.Duration
 	depth int  // the asks that were outstanding then, with this one
 	ahead bool // the parent had not offered it, so its time says little of the path
+}
+
+func queueFor(peers int) time.Duration {
+	return max(leastQueueTime, queueTime*fewPeers/time.Duration(max(peers+1, fewPeers)))
 }
 
 // fit sizes a window that has delivered nothing yet for its path.
@@ -91,7 +100,7 @@ func (w *window) grow(delivered ask) {
 }
 
 // prompt is the longest that a chunk takes from a parent that is not overloaded.
-func (w *window) prompt() time.Duration { return w.roundTrip*3/2 + queueTime }
+func (w *window) prompt() time.Duration { return w.roundTrip*3/2 + w.queue }
 
 // limit is the most chunks a second that the parent seems able to send. Only a parent
 // that has fallen behind shows one.
