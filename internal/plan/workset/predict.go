@@ -15,10 +15,10 @@ const (
 	untimedFault    = 1500 * time.Microsecond
 	// leastStall is what a request pays for having pages mapped that are already here.
 	leastStall = 50 * time.Microsecond
-	// Clones are started startAhead before the set is expected, to be ready when it is here.
+	// Clones are started startAhead before the set or the whole image is expected, to be ready when it is here.
 	startAhead = 100 * time.Millisecond
-	// leastLead is how long before the whole image the set must come. Otherwise lazy
-	// clones would take more from the copy, in CPU and in faults, than they served.
+	// leastLead is how long before the whole image lazy clones must be able to serve. Otherwise
+	// they would take more from the copy, in CPU and in faults, than they served.
 	leastLead = 200 * time.Millisecond
 )
 
@@ -70,8 +70,10 @@ func Predict(a Arrival, deadline time.Duration, last Forecast) Forecast {
 
 	now := inTime(misses, fault, deadline)
 	soon := (last.Start || timeFor(a.SetMissing) <= startAhead) && inTime(whenSetIsHere, fault, deadline)
-	pays := last.Start || timeFor(restMissing) >= leastLead
-	f := Forecast{Start: a.Eager || pays && (now || soon), Stall: leastStall + time.Duration(misses*float64(fault))}
+	pays := last.Start || timeFor(restMissing) >= leastLead || now && timeFor(a.Missing) >= leastLead
+	// Clones that could not serve sooner are still started ahead of the end, to be ready then.
+	ending := a.Elapsed >= leastLead && (last.Start && a.Missing < a.Chunks/3 || timeFor(a.Missing) <= startAhead)
+	f := Forecast{Start: a.Eager || ending || pays && (now || soon), Stall: leastStall + time.Duration(misses*float64(fault))}
 	f.InTime = f.Start && now
 	if !f.InTime && !a.Eager {
 		f.Stall = pool.Never
@@ -82,9 +84,9 @@ func Predict(a Arrival, deadline time.Duration, last Forecast) Forecast {
 func share(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }
 
 // inTime allows for two kinds of bad luck. Faults get several times slower once
-// clones make many, so the mean may take an eighth of the deadline. And misses come
+// clones make many, so the mean may take a quarter of the deadline. And misses come
 // by chance, so three standard deviations more of them must fit in half of it.
 func inTime(misses float64, fault, deadline time.Duration) bool {
 	fits := float64(deadline) / float64(fault)
-	return misses <= fits/8 && misses+3*math.Sqrt(misses) <= fits/2
+	return misses <= fits/4 && misses+3*math.Sqrt(misses) <= fits/2
 }

@@ -80,6 +80,12 @@ func TestForecasts(t *testing.T) {
 		return a
 	}
 	closed := func(setMissing int, fault time.Duration) Arrival { return arrival(setMissing, 8000, 0.03, fault) }
+	everywhere := func(missing int, perChunk, fault time.Duration) Arrival {
+		return Arrival{
+			Inside: 100, Outside: 0.03, Chunks: chunks, SetChunks: chunks, Missing: missing, SetMissing: missing,
+			Elapsed: time.Duration(chunks-missing) * perChunk, Fault: fault,
+		}
+	}
 	eager := arrival(1000, 8000, 0, 20*ms)
 	eager.Eager = true
 	const wait, ahead, serve, slowly = "wait", "start ahead", "serve", "serve slowly"
@@ -89,14 +95,19 @@ func TestForecasts(t *testing.T) {
 		want string
 	}{
 		"the set has only begun to come":             {Arrival: closed(900, 2*ms), want: wait},
-		"most of it is here":                         {Arrival: closed(200, 2*ms), want: ahead},
+		"most of it is here":                         {Arrival: closed(200, 4*ms), want: ahead},
 		"nearly all, with a near parent":             {Arrival: closed(50, 2*ms), want: serve},
 		"nearly all, with a far one":                 {Arrival: closed(50, 60*ms), want: ahead},
 		"all, with a far one":                        {Arrival: closed(0, 60*ms), want: serve},
 		"one miss would be too late":                 {Arrival: closed(0, 400*ms), want: wait},
-		"faults got a little slower":                 {closed(200, 2*ms), Forecast{Start: true, InTime: true}, serve},
-		"the set grew":                               {closed(500, 2*ms), Forecast{Start: true, InTime: true}, ahead},
-		"the rest will be here at once":              {Arrival: arrival(0, 400, 0.03, 2*ms), want: wait},
+		"faults got a little slower":                 {closed(200, 4*ms), Forecast{Start: true, InTime: true}, serve},
+		"the set grew":                               {closed(500, 4*ms), Forecast{Start: true, InTime: true}, ahead},
+		"the rest will be here soon":                 {Arrival: arrival(0, 600, 0.03, 2*ms), want: wait},
+		"all is read, and the copy is about to end":  {Arrival: everywhere(300, ms/4, 40*ms), want: ahead},
+		"all is read, and half has come":             {Arrival: everywhere(chunks/2, ms/4, 3*ms), want: wait},
+		"all is read, and a slow copy lacks a sixth": {Arrival: everywhere(chunks/6, ms/4, 3*ms), want: serve},
+		"all is read, and a fast copy lacks a sixth": {Arrival: everywhere(chunks/6, ms/10, 3*ms), want: wait},
+		"a small image is about to be whole":         {Arrival: everywhere(300, ms/100, 3*ms), want: wait},
 		"but clones that serve go on":                {arrival(0, 400, 0.03, 2*ms), Forecast{Start: true, InTime: true}, serve},
 		"requests keep leaving the set":              {Arrival: arrival(0, 8000, 8, 10*ms), want: wait},
 		"nothing is measured, and faults are quick":  {Arrival: arrival(1000, 8000, 0, ms/5), want: serve},
