@@ -17,6 +17,7 @@ type Report struct {
 	Slots, FreeSlots int     // lazy links
 	Cores            float64 // that the node may use; 0 if unknown
 	IdleCPU          float64 // 0 to 1
+	Neighbours       int     `cbor:",omitempty"` // other nodes that use the same cores
 	FreeMemory       int64   // bytes, counting images that could be evicted
 	Streams          int     // bulk streams that it is sending
 

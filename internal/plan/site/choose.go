@@ -82,7 +82,7 @@ func (c *choice) join(ranked []heat.Prediction, why string) {
 func (c *choice) meet(instances float64, why string, atOnce int) {
 	for {
 		worthwhile := c.supply.Worthwhile(c.free, instances)
-		if c.running >= atOnce { // a load from a node's own disk slows no copy
+		if c.running >= atOnce || c.inWave() >= c.waveSize() { // a load from a node's own disk slows no copy
 			worthwhile = slices.DeleteFunc(worthwhile, func(p heat.Prediction) bool { return !p.FromDisk })
 		}
 		if len(worthwhile) == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 // A group is nodes that pull one snapshot from each other, and between them take it from
@@ -19,7 +20,8 @@ type group struct {
 	lineages [][]string // by stripe: its sources in this site, then the last resorts
 	// imports is nil unless the group brings the image into the site. Its sources, by
 	// stripe, then follow the lead's latest word.
-	imports [][]string
+	imports       [][]string
+	importStreams int // as many as are of use on the path
 }
 
 type peer struct {
@@ -114,6 +116,10 @@ func (g *group) feeds(siteOf func(string) string) map[string]source.Feed {
 		if owners = append(owners, owners...); len(relays) > stripes {
 			owners = deal(len(lineages), len(relays))
 		}
+	}
+	// Each doubling of the connections saves a round trip of slow start.
+	for g.imports != nil && 2*len(lineages) <= min(g.importStreams, tuning.NodeImportStreams*len(relays), source.MaxStripes) {
+		lineages, owners = append(lineages, lineages...), append(owners, owners...)
 	}
 	feeds := map[string]source.Feed{}
 	for _, p := range g.members {

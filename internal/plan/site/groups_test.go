@@ -29,3 +29,19 @@ func TestNodeThatIsBrieflySilentStaysAPeer(t *testing.T) {
 	expect(4*time.Second, both[:1], both[1:], 2)
 	expect(7*time.Second, both[:1], nil, 2)
 }
+
+func TestALongPathGetsMoreConnections(t *testing.T) {
+	for _, c := range []struct{ nodes, useful, want int }{{1, 4, 8}, {1, 300, 16}, {20, 4, 16}, {20, 40, 32}, {20, 300, 64}} {
+		g := &group{lineages: make([][]string, 8), imports: slices.Repeat([][]string{{"far0", "far1"}}, 8), importStreams: c.useful}
+		for i := range c.nodes {
+			g.members = append(g.members, peer{name: string(rune('a' + i))})
+		}
+		got := 0
+		for _, feed := range g.feeds(func(string) string { return "far" }) {
+			got += len(slices.DeleteFunc(feed.Stripes, func(sources []string) bool { return len(sources) == 0 }))
+		}
+		if got != c.want {
+			t.Errorf("%d nodes with a use for %d connections have %d, want %d", c.nodes, c.useful, got, c.want)
+		}
+	}
+}

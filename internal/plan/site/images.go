@@ -46,7 +46,7 @@ func (s *survey) nextDoors() []string {
 	if s.Now >= s.doorsUntil || valid < len(s.doors) || len(s.doors) == 0 {
 		s.doors, s.doorsUntil = nil, s.Now+tuning.OrderLasts
 		ranked := s.rank(s.predictAll(s.where((*surveyed).eligible)))
-		for _, p := range ranked[:min(tuning.Stripes, len(ranked))] {
+		for _, p := range ranked[:min(tuning.Stripes, s.waveSize(), len(ranked))] {
 			if p.Serves <= ranked[0].Serves+s.copyTime { // other sites would wait for a slow one
 				s.doors = append(s.doors, p.Node)
 			}

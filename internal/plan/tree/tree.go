@@ -100,9 +100,16 @@ func Striped(r Request) Tree {
 // All of a tree's connections ramp up at once, so only the longest one counts.
 const rampUp = 10
 
+// crossing is how long a chunk takes from the node where it enters a site to the one that sends it on.
+const crossing = 40 * time.Millisecond
+
 func (r Request) delay(parent, child *growing) time.Duration {
 	roundTrip := r.RoundTrip(parent.Name, child.Name)
-	return max(parent.delay, rampUp*roundTrip) + roundTrip/2
+	delay := max(parent.delay, rampUp*roundTrip) + roundTrip/2
+	if !r.Machines {
+		delay += crossing
+	}
+	return delay
 }
 
 // overload is how much longer than Transfer the member would take to send so many streams.

@@ -51,6 +51,11 @@ const (
 	// forecast would add nodes only when every uplink is taken. Without it orphans-16 lost
 	// 7.6% for 3.0%.
 	FloorHeadroom = 1.75
+	// SharedCopyCPU is the core-seconds that are set aside for each byte of a copy whose ends
+	// share a machine. The copy takes about half, and leaves the rest to requests.
+	SharedCopyCPU = 6e-9
+	// WaveLasts is how many times its usual time a copy on shared cores may hold up others.
+	WaveLasts = 3
 	// Jitter is the share by which predicted times are shaken before they are compared,
 	// so that planners with the same old reports do not all choose the same node.
 	Jitter = 0.1
@@ -75,6 +80,9 @@ const (
 	// most nodes that one pulls from within its site. With 11, sites of 20 had two groups,
 	// and burst-320 brought 1.31 images into a site for 1.06.
 	Stripes, Peers = 8, 23
+	// An import has a connection for each ImportStreamBytes that its path holds, and at most NodeImportStreams
+	// to one node. Without those beyond two for each stripe, burst-16 was ready after 0.83 s for 0.78.
+	ImportStreamBytes, NodeImportStreams = 128 << 10, 16
 	// Few is the length of the lists of nodes that a site offers the lead.
 	Few = 4
 
