@@ -22,8 +22,9 @@ func Bodies(module []byte) (bodies [][]byte, first int, err error) {
 }
 
 // Load returns the instruction i64.const, whose number is in signed LEB128.
-func Load(number int64) []byte {
-	code := []byte{opI64Const}
+func Load(number int64) []byte { return appendSigned([]byte{opI64Const}, number) }
+
+func appendSigned(code []byte, number int64) []byte {
 	for ; number < -64 || number >= 64; number >>= 7 {
 		code = append(code, byte(number)|0x80)
 	}

@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -32,6 +33,20 @@ func (r *reader) byte() byte {
 	b := r.rest[0]
 	r.rest = r.rest[1:]
 	return b
+}
+
+// accept reads those bytes, if they come next.
+func (r *reader) accept(next []byte) (found bool) {
+	r.rest, found = bytes.CutPrefix(r.rest, next)
+	return found
+}
+
+// acceptAll reads those bytes as often as they come.
+func (r *reader) acceptAll(next []byte) (count int) {
+	for r.accept(next) {
+		count++
+	}
+	return count
 }
 
 func (r *reader) uint32() uint32 {

@@ -73,7 +73,7 @@ func Module(module []byte) (edited []byte, data []Segment, err error) {
 			s.body, err = addExports(s.body, byID[globalSection], byID[startSection])
 		case codeSection:
 			if bytes.Contains(byID[importSection], importsPreempt) {
-				s.body, err = reorderStackChecks(s.body)
+				s.body, err = editGoCode(s.body)
 			}
 		case dataSection:
 			s.body, data, err = takeData(s.body, byID[dataCountSection] != nil)
@@ -84,6 +84,14 @@ func Module(module []byte) (edited []byte, data []Segment, err error) {
 		edited = appendVector(append(edited, s.id), s.body)
 	}
 	return edited, data, nil
+}
+
+func editGoCode(code []byte) ([]byte, error) {
+	code, err := reorderStackChecks(code)
+	if err != nil {
+		return nil, err
+	}
+	return straightenJumps(code)
 }
 
 // Data returns what Module takes out, and does none of its other work.
