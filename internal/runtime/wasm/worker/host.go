@@ -3,6 +3,8 @@ package worker
 import (
 	"cmp"
 	"errors"
+	"math"
+	"strings"
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
@@ -19,37 +21,19 @@ type hostFunc func(args []uint64) (int32, error)
 // result if there is one, with i for i32 and I for i64.
 func (w *worker) define(module, name, signature string, f hostFunc) error {
 	var params, results []*wasmtime.ValType
-	list := &params
-	for _, letter := range signature {
-		switch letter {
-		case ':':
-			list = &results
-		case 'i':
-			*list = append(*list, wasmtime.NewValType(wasmtime.KindI32))
-		case 'I':
-			*list = append(*list, wasmtime.NewValType(wasmtime.KindI64))
+	raw := rawImport{run: f}
+	letters, _, hasResult := strings.Cut(signature, ":")
+	for _, letter := range letters {
+		kind, mask := wasmtime.KindI32, uint64(math.MaxUint32)
+		if letter == 'I' {
+			kind, mask = wasmtime.KindI64, math.MaxUint64
 		}
+		params, raw.masks = append(params, wasmtime.NewValType(kind)), append(raw.masks, mask)
 	}
-	// Host functions never nest, so these are reused.
-	args, returned := make([]uint64, len(params)), make([]wasmtime.Val, len(results))
-	return w.linker.FuncNew(module, name, wasmtime.NewFuncType(params, results),
-		func(_ *wasmtime.Caller, values []wasmtime.Val) ([]wasmtime.Val, *wasmtime.Trap) {
-			for i, value := range values {
-				if value.Kind() == wasmtime.KindI64 {
-					args[i] = uint64(value.I64())
-				} else {
-					args[i] = uint64(uint32(value.I32()))
-				}
-			}
-			result, err := f(args)
-			if err != nil {
-				return nil, wasmtime.NewTrap(err.Error())
-			}
-			if len(returned) > 0 {
-				returned[0] = wasmtime.ValI32(result)
-			}
-			return returned, nil
-		})
+	if hasResult {
+		results, raw.hasResult = append(results, wasmtime.NewValType(wasmtime.KindI32)), true
+	}
+	return defineRaw(w.linker, module, name, wasmtime.NewFuncType(params, results), raw)
 }
 
 func (w *worker) defineHost() error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +18,9 @@ type meter struct {
 	buffer   [128]byte
 	baseline int64 // bytes that are not the guest's doing
 	reserved int64 // what the node has been asked to set aside
+
+	readAt   time.Duration // by the guest's clock
+	readSize int64         // of linear memory then
 }
 
 func newMeter() (*meter, error) {
@@ -47,16 +51,22 @@ func (w *worker) watchMemory() {
 // reportMemory tells the node of a guest that has outgrown what is set aside for it, or is nearly at its limit.
 func (w *worker) reportMemory() error {
 	const leastStep = 4 << 20
+	const period = 5 * time.Millisecond // in which a guest can copy about that much
 	g, m := w.guest, w.meter
 	if g.fullSize == 0 {
 		return nil
 	}
-	if int64(g.memory.DataSize(g.store)) > g.fullSize {
+	size, now := int64(g.memory.DataSize(g.store)), w.clock.monotonic()
+	if size > g.fullSize {
 		if w.isLegacy() {
 			return w.retire("its revision's SDK leaves garbage uncollected; deploy the function again")
 		}
 		return w.retire("its memory is nearly at memory_limit_mb")
 	}
+	if size == m.readSize && now-m.readAt < period {
+		return nil
+	}
+	m.readSize, m.readAt = size, now
 	used := m.privateBytes() - m.baseline
 	if used <= m.reserved {
 		return nil
