@@ -28,6 +28,7 @@ type segment struct {
 	firstPC, pcs int // the values of pc that lead to it
 	code         []byte
 	exits        []exit
+	rare         []int // where it has an if around a call that can unwind: to grow the stack, or to panic
 }
 
 // An exit is code[from:to], which leaves its segment.
@@ -103,18 +104,19 @@ func (f *goFunction) readSegment(r *reader, index int, hasLoop bool) bool {
 	s, code := &f.segments[index], r.rest
 	var last [2]instruction // the two before this one, and where they begin
 	var lastAt [2]int
-	depth, pcIsSet := 0, false
+	var opened []int // where the blocks begin that are around it
+	pcIsSet := false
 	for {
-		at := len(code) - len(r.rest)
+		at, depth := len(code)-len(r.rest), len(opened)
 		in := r.instruction()
 		end := len(code) - len(r.rest)
 		switch {
 		case r.err != nil:
 			return false
 		case in.op == opBlock || in.op == opLoop || in.op == opIf:
-			depth++
+			opened = append(opened, at)
 		case in.op == opEnd && depth > 0:
-			depth--
+			opened = opened[:depth-1]
 		case in.op == opEnd:
 			s.code, r.rest = code[:at], code[at:]
 			return true
@@ -133,6 +135,9 @@ func (f *goFunction) readSegment(r *reader, index int, hasLoop bool) bool {
 				s.exits = append(s.exits, exit{from: lastAt[0], to: end, depth: depth, isJump: true, target: f.segmentAt(int(last[0].number))})
 			case outside >= 0 && in.op == opBrIf:
 				s.exits = append(s.exits, exit{from: at, to: end, depth: depth, target: outside})
+				if depth > 0 && code[opened[depth-1]] == opIf {
+					s.rare = append(s.rare, opened[depth-1])
+				}
 			default:
 				return false
 			}

@@ -8,18 +8,25 @@ import (
 // As Go compiles a function, every jump goes through one table, and every variable is live across it. This file makes
 // a forward jump a plain branch, and gives each of the program's loops a loop of its own. No call or return address changes.
 
-// straightenJumps returns an edited copy of the code section.
-func straightenJumps(code []byte) ([]byte, error) {
+// hintsName is that of the custom section which tells a compiler which way branches go. Rare code then stays out of the caches.
+const hintsName = "metadata.code.branch_hint"
+
+// straightenJumps returns an edited copy of the code section, and the section of hints to put before it.
+func straightenJumps(code []byte, firstIndex int) (edited, hints []byte, err error) {
 	r := reader{rest: code}
-	edited := binary.AppendUvarint(make([]byte, 0, len(code)), uint64(r.uint32()))
-	for len(r.rest) > 0 {
+	edited = binary.AppendUvarint(make([]byte, 0, len(code)), uint64(r.uint32()))
+	hinted := uint64(0)
+	for index := uint64(firstIndex); len(r.rest) > 0; index++ {
 		body := r.vector()
 		if f, ok := parseGoFunction(body); ok {
-			body = f.straightened()
+			w := f.straighten()
+			body = w.code
+			hints = append(binary.AppendUvarint(binary.AppendUvarint(hints, index), w.hintCount), w.hints...)
+			hinted++
 		}
 		edited = appendVector(edited, body)
 	}
-	return edited, r.err
+	return edited, append(binary.AppendUvarint(appendVector(nil, []byte(hintsName)), hinted), hints...), r.err
 }
 
 // A region is a run of segments: the whole function, the span of some backward jumps, or one segment, which has no parts.
@@ -91,7 +98,7 @@ type label struct {
 	fromInside bool
 }
 
-func (f *goFunction) straightened() []byte {
+func (f *goFunction) straighten() *writer {
 	latest := slices.Repeat([]int{-1}, len(f.segments))
 	for from, to := range f.jumps {
 		if to <= from {
@@ -110,7 +117,8 @@ func (f *goFunction) straightened() []byte {
 	}
 	w := &writer{goFunction: f, whole: whole, code: slices.Clone(f.head), depthOf: map[label]int{}}
 	w.region(whole)
-	return append(w.code, f.tail...)
+	w.code = append(w.code, f.tail...)
+	return w
 }
 
 // jumps yields the segments that each leaves and reaches, in order.
@@ -131,7 +139,19 @@ type writer struct {
 	code    []byte
 	depth   int // of the blocks and loops that it has open
 	depthOf map[label]int
+
+	hints     []byte
+	hintCount uint64
 }
+
+// hint is about the if or the br_if that is to come so many bytes further on.
+func (w *writer) hint(ahead int, likelihood byte) {
+	const size = 1
+	w.hints = append(binary.AppendUvarint(w.hints, uint64(len(w.code)+ahead)), size, likelihood)
+	w.hintCount++
+}
+
+const unlikely, likely = 0, 1
 
 func (w *writer) open(opening []byte, l label) {
 	w.code = append(w.code, opening...)
@@ -187,7 +207,7 @@ func (w *writer) region(g *region) {
 	}
 }
 
-// testedEntries is how many of a region's entries are tried one by one. The likeliest come first: its start, then the targets of jumps.
+// testedEntries is how many of a loop's entries are tried one by one. The likeliest come first: its start, then the targets of jumps.
 const testedEntries = 3
 
 // dispatch branches to the part that pc names, and traps if that is not one of the region's entries.
@@ -196,17 +216,23 @@ func (w *writer) dispatch(g *region) {
 	if g.isLoop && slices.Max(g.entries) == g.first {
 		return
 	}
-	isEntry := map[int]bool{}
+	isEntry, tested := map[int]bool{}, 1
+	if g.isLoop {
+		tested = testedEntries
+	}
 	for _, index := range g.entries {
-		if !isEntry[index] && len(isEntry) < testedEntries {
+		if !isEntry[index] && len(isEntry) < tested {
 			w.pcFrom(index)
 			w.constant(w.segments[index].pcs)
 			w.code = append(w.code, opI32LtU)
+			if !g.isLoop {
+				w.hint(0, likely)
+			}
 			w.branch(opBrIf, partLabel(index))
 		}
 		isEntry[index] = true
 	}
-	if len(isEntry) > testedEntries {
+	if len(isEntry) > tested {
 		w.open(openBlock, label{})
 		w.pcFrom(g.first)
 		w.code = append(w.code, opBrTable)
@@ -229,8 +255,14 @@ func (w *writer) dispatch(g *region) {
 func (w *writer) segment(index int) {
 	s, copied := w.segments[index], 0
 	for _, e := range s.exits {
+		for _, at := range s.rare {
+			if copied <= at && at < e.from {
+				w.hint(at-copied, unlikely)
+			}
+		}
 		w.code, copied = append(w.code, s.code[copied:e.from]...), e.to
 		if !e.isJump {
+			w.hint(0, unlikely)
 			w.code = append(w.code, opBrIf)
 			w.number(e.depth + w.depth + e.target)
 			continue

@@ -73,7 +73,9 @@ func Module(module []byte) (edited []byte, data []Segment, err error) {
 			s.body, err = addExports(s.body, byID[globalSection], byID[startSection])
 		case codeSection:
 			if bytes.Contains(byID[importSection], importsPreempt) {
-				s.body, err = editGoCode(s.body)
+				var hints []byte
+				s.body, hints, err = editGoCode(s.body, byID[importSection])
+				edited = appendVector(append(edited, customSection), hints)
 			}
 		case dataSection:
 			s.body, data, err = takeData(s.body, byID[dataCountSection] != nil)
@@ -86,12 +88,11 @@ func Module(module []byte) (edited []byte, data []Segment, err error) {
 	return edited, data, nil
 }
 
-func editGoCode(code []byte) ([]byte, error) {
-	code, err := reorderStackChecks(code)
-	if err != nil {
-		return nil, err
+func editGoCode(code, imports []byte) (edited, hints []byte, err error) {
+	if code, err = reorderStackChecks(code); err != nil {
+		return nil, nil, err
 	}
-	return straightenJumps(code)
+	return straightenJumps(code, int((&reader{rest: imports}).uint32()))
 }
 
 // Data returns what Module takes out, and does none of its other work.

@@ -38,6 +38,7 @@ func newEngine() (*wasmtime.Engine, error) {
 	config.SetWasmThreads(false)
 	config.SetWasmGC(false)
 
+	obeyBranchHints(config)
 	config.SetMemoryInitCOWSet(false) // memory is mapped by this package
 	config.SetNativeUnwindInfo(false) // only debuggers use it, and every clone would register it
 	config.SetMaxWasmStack(2 << 20)   // the most that wasmtime allows
