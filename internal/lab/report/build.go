@@ -94,6 +94,7 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 	for i, f := range s.Functions {
 		tally := t.Functions[i].withStaleAsLate(o.Functions[f.Name].Published)
 		r.Functions[f.Name] = buildFunction(s, f, tally, t.Slice, o.Functions[f.Name])
+		r.Functions[f.Name].Stale = sum(tally.Scored)[Late] - sum(t.Functions[i].Scored)[Late]
 		all.add(sum(tally.Scored))
 	}
 	r.LostPct = all.LostPct()

@@ -45,7 +45,7 @@ functions: [{name: f, heap_mb: 8, service_ms: 1, quota: 2, traffic: {rps: [[0, 1
 		}
 		r := Build(s, tally, Observations{Functions: map[string]FunctionObservations{"f": {Published: c.published}}})
 		f := r.Functions["f"]
-		if f.Late != c.late || f.Offered != 3000 || r.LostPct != f.LostPct || f.Publishes[0].String() != c.want {
+		if f.Late != c.late || f.Stale != c.late || f.Offered != 3000 || r.LostPct != f.LostPct || f.Publishes[0].String() != c.want {
 			t.Errorf("with old data until %v: %d of %d late, %v%% lost, %v", c.oldUntil, f.Late, f.Offered, r.LostPct, f.Publishes)
 		}
 		if _, err := r.HTML(); err != nil || r.Valid != (c.published != nil) {

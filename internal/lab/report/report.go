@@ -67,6 +67,7 @@ type Function struct {
 	Failed     int64 `json:"failed"`
 	Wrong      int64 `json:"wrong"`
 	Unanswered int64 `json:"unanswered"`
+	Stale      int64 `json:"stale"` // those of Late that came in time, but from replaced data
 
 	LostPct            float64 `json:"lost_pct"`
 	WorstSecondLostPct float64 `json:"worst_second_lost_pct"`

@@ -21,6 +21,7 @@ func (f *Function) figures() []figure {
 		{"offered", grouped(f.Offered)},
 		{"good", grouped(f.Good)},
 		{"late", grouped(f.Late)},
+		{"of those, from replaced data", grouped(f.Stale)},
 		{"refused", grouped(f.Refused)},
 		{"failed", grouped(f.Failed)},
 		{"wrong", grouped(f.Wrong)},

@@ -236,8 +236,8 @@ func stuckRights(t *testing.T, f *function) (found []string) {
 }
 
 func unrecovered(f *function, figures *report.Function) (found []string) {
-	if figures.LostPct > maxLostAfterwards && figures.Offered-figures.Good > 2 {
-		found = append(found, fmt.Sprintf("losses: %s still loses %.1f%%", f.Name, figures.LostPct))
+	if lostButForAge(figures) > maxLostAfterwards && figures.Offered-figures.Good > 2 {
+		found = append(found, fmt.Sprintf("losses: %s still loses %.1f%%", f.Name, lostButForAge(figures)))
 	}
 	for n := range f.world.nodes {
 		d := n.deployments[f.index]
@@ -329,4 +329,10 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lostButForAge is the percentage lost, without answers that are late only for their data's age.
+// These schedules keep releases from nodes on purpose, and versionWatch holds those to takeover.Limit.
+func lostButForAge(f *report.Function) float64 {
+	return 100 * float64(f.Offered-f.Good-f.Stale) / float64(max(1, f.Offered))
 }

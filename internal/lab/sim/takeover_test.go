@@ -229,7 +229,7 @@ func lostPercent(t *testing.T, w *world) float64 {
 	if err := w.play(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	return w.report().Functions["first"].LostPct
+	return lostButForAge(w.report().Functions["first"])
 }
 
 // In each case a copy takes at most half of takeover.Limit, so two fit in it whenever the releases come.
