@@ -109,7 +109,7 @@ func (l *loop) syncPlanned() {
 			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes, FileBytes: record.Snapshot.FileBytes(),
 			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
 			Min: max(f.min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
-			EverySite: record.Spec.EverySite, Patched: record.Patch != nil && len(record.Patch.Manifest) > 0,
+			EverySite: record.Spec.EverySite,
 		})
 		if f.canary != nil {
 			planned = append(planned, f.canary.planned(f.name))

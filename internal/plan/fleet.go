@@ -96,7 +96,6 @@ type Function struct {
 	Staged     int           // instances to have images and rights in place for, ahead of any demand
 	Scheduled  int           // instances that the windows of the next day ask for
 	EverySite  bool          // each site keeps a copy of the image
-	Patched    bool          // a node with the snapshot before can make most of the image from that
 	Idle       time.Duration // without requests, before a site's last instance goes
 }
 

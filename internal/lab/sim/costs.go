@@ -110,9 +110,11 @@ type Costs struct {
 	LedgerTurn time.Duration `yaml:"ledger_turn"`
 	Election   time.Duration `yaml:"election"`
 
-	Restart   time.Duration `yaml:"restart"`    // until a node asks the catalog for its state
-	PublishMB time.Duration `yaml:"publish_mb"` // to warm, seal and store a megabyte of heap
-	StoreMB   time.Duration `yaml:"store_mb"`   // the same for one that is warm
+	Restart    time.Duration `yaml:"restart"`     // until a node asks the catalog for its state
+	PublishMB  time.Duration `yaml:"publish_mb"`  // to warm, seal and store a megabyte of heap
+	PatchMB    time.Duration `yaml:"patch_mb"`    // of a core, to make a megabyte of image from the one before
+	PatchShare float64       `yaml:"patch_share"` // of the image, which travels even if no data has changed
+	StoreMB    time.Duration `yaml:"store_mb"`    // the same for one that is warm
 
 	Machines Machines `yaml:"machines,omitempty"`
 }
@@ -173,7 +175,7 @@ func FleetCosts() Costs {
 		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6,
 		NoteBytes: 600, NoteCPU: 30 * us,
 		LedgerSync: 2 * ms, LedgerTurn: 200 * us, Election: 1500 * ms,
-		Restart: 500 * ms, PublishMB: 7 * ms, StoreMB: 2 * ms,
+		Restart: 500 * ms, PublishMB: 7 * ms, StoreMB: 2 * ms, PatchMB: 3 * ms / 2, PatchShare: 0.01,
 	}
 }
 
@@ -258,9 +260,11 @@ func (c Costs) For(runtime scenario.Runtime) Costs {
 	case scenario.RuntimeNode:
 		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 55*ms, 75*ms, 1500*us, 800*us
 		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 70, 240, 1, 450, 14*ms
+		c.PatchShare = 0.045
 	case scenario.RuntimeJava:
 		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 130*ms, 155*ms, 2500*us, 900*us
 		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 130, 420, 4, 600, 26*ms
+		c.PatchShare = 0.053
 	default:
 		return c
 	}

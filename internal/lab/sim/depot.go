@@ -118,7 +118,9 @@ func (n *node) fetch(s *snapshot, feed source.Feed) error {
 		}
 		return nil
 	}
-	n.fitStandby(s.memoryBytes, nil) // it overwrites them
+	if n.deployments[s.fn.index].predecessor() == nil {
+		n.fitStandby(s.memoryBytes, nil) // it overwrites them
+	}
 	return n.begin(s, feed, false)
 }
 
@@ -140,6 +142,8 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 		img.fromDisk, img.lazy, img.feed, started.Reason = true, len(feed.Lazy) > 0, feed, "from the disk cache"
 		n.diskRate, img.pace.perSecond = n.disk.perSecond, math.MaxFloat32
 		img.load()
+	case n.hasWhole(s.base):
+		img.patch()
 	default:
 		if parents := feed.Parents(); len(parents) > 0 {
 			started.Parent = parents[0]

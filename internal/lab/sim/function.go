@@ -41,10 +41,12 @@ type function struct {
 // A snapshot is one published state.
 type snapshot struct {
 	imageSize
-	id       string
-	version  int
-	fn       *function
-	storedOn []string
+	id         string
+	version    int
+	fn         *function
+	storedOn   []string
+	base       *snapshot // that its patch starts from; nil if it has none
+	patchBytes float64
 
 	// Chunk bytes since the traffic began.
 	intoSite, intoNode, outOfNode []float64
@@ -115,6 +117,7 @@ func (w *world) publish(f *function, warmed bool) {
 		return
 	}
 	s := f.newSnapshot()
+	s.makePatch()
 	for holder := range w.nodes {
 		if img := holder.image(f.published); img != nil && img.whole {
 			s.heldLast = append(s.heldLast, holder.machine)

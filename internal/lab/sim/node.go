@@ -176,7 +176,7 @@ func (n *node) syncCatalog() {
 				d.retired = append(d.retired, d.newest)
 				n.agent.Wake(n.age())
 			}
-			d.newest, d.preloaded = newest, false
+			d.newest, d.preloaded, d.changedAt = newest, false, n.now
 		}
 		planned[i] = d.fn.record
 		before := d.purse.Held()
@@ -207,7 +207,7 @@ func (n *node) syncImages() {
 			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true, stall: workset.FromDisk}
 		}
 		img := n.image(d.newest)
-		if img != nil && !img.whole {
+		if img != nil && !img.whole && (d.predecessor() == nil || d.use.Recent(n.age())) {
 			d.use.Arriving(n.age(), !img.standby)
 		}
 		if img != nil && !d.filling() {
@@ -271,7 +271,7 @@ func (n *node) observe() plan.Observation {
 			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Outgoing: d.remixer.Outgoing(), Live: len(d.instances),
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(), Lost: d.router.Lost(d.now),
-			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()),
+			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()), Outdated: d.predecessor() != nil,
 		}
 		d.describeOpen(&seen.Functions[i])
 		d.describeInHand(&seen.Functions[i])

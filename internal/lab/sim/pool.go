@@ -27,6 +27,7 @@ type deployment struct {
 
 	newest    *snapshot // that the node knows of
 	retired   []*snapshot
+	changedAt time.Duration // when newest did
 	copy      plan.Copy
 	preloaded bool
 	reload    takeover.Retry
@@ -87,11 +88,12 @@ func (d *deployment) setSource(from forkSource) {
 }
 
 func (d *deployment) dropRetired() {
+	predecessor := d.predecessor()
 	d.retired = slices.DeleteFunc(d.retired, func(s *snapshot) bool {
 		if s == d.newest {
 			return true
 		}
-		if slices.Contains(d.takeover.MayStart(), s) {
+		if slices.Contains(d.takeover.MayStart(), s) || s == predecessor {
 			return false
 		}
 		if s == d.source.snapshot || slices.ContainsFunc(d.instances, func(in *instance) bool { return in.snapshot == s }) {

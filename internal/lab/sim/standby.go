@@ -65,7 +65,7 @@ func (n *node) stopStandby() {
 // standbyImages returns those that count against the limit, the least wanted first.
 func (n *node) standbyImages() (images []*image, bytes float64) {
 	for _, img := range n.images {
-		if d := n.deployments[img.snapshot.fn.index]; (img.idle() || img.standby && !img.whole) && !d.keeps() {
+		if d := n.deployments[img.snapshot.fn.index]; (img.idle() || img.standby && !img.whole) && !d.keeps() && img.snapshot != d.predecessor() {
 			images, bytes = append(images, img), bytes+img.snapshot.memoryBytes
 		}
 	}

@@ -39,6 +39,21 @@ func (d *deployment) followRelease() {
 	}
 }
 
+func (n *node) hasWhole(s *snapshot) bool {
+	img := n.image(s)
+	return img != nil && img.whole
+}
+
+// predecessor returns the replaced snapshot whose image the node keeps until it has the newest, or nil.
+func (d *deployment) predecessor() *snapshot {
+	for _, s := range slices.Backward(d.retired) {
+		if d.hasWhole(s) && !d.hasWhole(d.newest) && d.now <= d.changedAt+takeover.Limit {
+			return s
+		}
+	}
+	return nil
+}
+
 // orInterim returns what the pool is to fork from, given what the node has of the newest snapshot.
 func (d *deployment) orInterim(from forkSource) forkSource {
 	d.takeover.Follow(d.age(), d.newest, func(s *snapshot) takeover.Image {
