@@ -60,7 +60,16 @@ func (d *deployment) obeyCache(order *plan.Cache) {
 	img := &image{node: d.node, snapshot: s, began: d.now, have: source.NewSet(s.runs), standby: true}
 	img.threads.perSecond, img.pace.perSecond = 1, standbyPace*s.wireBytes/s.memoryBytes
 	d.cached, d.caching = kept, img
-	img.download(order.Feed)
+	if !d.hasWhole(s) {
+		img.download(order.Feed)
+		return
+	}
+	d.after(seconds(s.memoryBytes/standbyPace), func() { // it is written from the node's own image
+		if d.caching == img {
+			img.count = s.runs
+			img.progressed()
+		}
+	})
 }
 
 func (n *node) stopCaching() {

@@ -109,7 +109,7 @@ func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []
 	}
 	evicted = append(evicted, d.makeRoomLocked(need, reason)...)
 	if blank == nil {
-		img, err := freshImage(m, o.feed.DiskFirst || o.preload)
+		img, err := freshImage(m, o.feed.DiskFirst || o.preload || o.successor)
 		return img, evicted, err
 	}
 	img, err := image.NewDense(m, blank)
