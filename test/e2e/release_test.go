@@ -252,7 +252,7 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 		}
 	}
 	sh.run("traffic", "shop", "2=100")
-	if got := price(changed[0]); removed != 8 || got/10_000 != 5 { // two refreshes, both ways, on two nodes
+	if got := price(changed[0]); removed != 6 || got/10_000 != 5 { // of each refresh, two forward and one back
 		t.Errorf("with %d copies of patches removed, the offer costs %d", removed, got)
 	}
 }

@@ -13,6 +13,9 @@ type Patch struct {
 	Manifest []byte      `json:"manifest"`       // from that to this one
 	Back     []byte      `json:"back,omitempty"` // from this one to that
 	List     []byte      `json:"list,omitempty"` // to this one, from any that has some of its layers
+
+	// Maker is the one node that stores Back, which few releases need.
+	Maker string `json:"maker,omitempty"`
 }
 
 // PatchManifest returns the manifest of the patch from the revision's base, if it has one.

@@ -89,7 +89,7 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 	adopt(&saved.Snapshot)
 	patch := &catalog.Patch{Manifest: adopt(saved.Forward), Back: adopt(saved.Back), List: adopt(saved.List)}
 	if len(former.Stored) > 0 {
-		patch.Base = former.Manifest.ID()
+		patch.Base, patch.Maker = former.Manifest.ID(), p.config.Name
 	} else if saved.List == nil {
 		patch = nil
 	}

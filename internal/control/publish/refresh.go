@@ -163,6 +163,9 @@ func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot
 		progress("storing a second copy on "+node, 0, 0)
 		var sending sync.WaitGroup
 		for _, patch := range patches {
+			if from, _, _ := patch.PatchEnds(); from == m.ID() { // see catalog.Patch.Maker
+				continue
+			}
 			sending.Go(func() {
 				var err error // without a patch, more of a snapshot travels
 				defer p.survive("a copy to "+node, &err)

@@ -29,9 +29,14 @@ func Shortcuts(view *catalog.View, node string, id snapshot.ID, unpublished []sn
 		for _, r := range fn.Revisions() {
 			s.Shares = append(s.Shares, depot.Share{ID: r.Snapshot.ID(), Chunks: snapshot.Range{End: r.Snapshot.Chunks()}})
 			for _, m := range fn.PatchesOf(r) {
-				if _, next, _ := m.PatchEnds(); next == id {
-					s.Patches = append(s.Patches, depot.Patch{Manifest: m, Stored: nearestFirst(view, node, r.Stored)})
+				if _, next, _ := m.PatchEnds(); next != id {
+					continue
 				}
+				stored := r.Stored
+				if r.Snapshot.ID() != id {
+					stored = []string{r.Patch.Maker}
+				}
+				s.Patches = append(s.Patches, depot.Patch{Manifest: m, Stored: nearestFirst(view, node, stored)})
 			}
 		}
 	}

@@ -44,9 +44,10 @@ func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
 // FetchSuccessor is Fetch for a function that has another image here to go on with.
 // It takes the place of no image unless the memory limit demands it.
 func (d *Depot) FetchSuccessor(m snapshot.Manifest, feed source.Feed) error {
-	if len(feed.Lazy) > 0 { // requests wait for it after all
+	if feed.Eager { // lazy clones are asked for after all
 		return d.Fetch(m, feed)
 	}
+	feed.Lazy = nil
 	_, err := d.fetch(order{manifest: m, feed: feed, successor: true})
 	return err
 }

@@ -17,6 +17,8 @@ const (
 	// patchHeadStart is how long a copy that requests wait for gives its patch to arrive,
 	// before it fetches chunks as well.
 	patchHeadStart = 50 * time.Millisecond
+	// patchSilence is the same for any other copy, if none of the patch has come.
+	patchSilence = 2 * time.Second
 
 	// listShare bounds a patch that is fetched for its list alone, as a fraction of its snapshot.
 	listShare = 32
@@ -126,15 +128,25 @@ func (d *Depot) patchImage(ctx context.Context, s *shortcut, o order, img *image
 		defer release()
 		d.take(ctx, s, patch, o.manifest, img)
 	})
-	if o.hurried() && patch != nil {
-		select {
-		case <-patch.Whole():
-		case <-time.After(patchHeadStart):
-			return false
-		}
+	if patch != nil && !worthAwaiting(patch, o.hurried(), done) {
+		return false
 	}
 	<-done
 	return poll.Closed(img.Whole())
+}
+
+func worthAwaiting(patch *image.Image, hurried bool, done <-chan struct{}) bool {
+	patience := patchSilence
+	if hurried {
+		patience = patchHeadStart
+	}
+	select {
+	case <-patch.Whole():
+	case <-done:
+	case <-time.After(patience):
+		return !hurried && patch.Count() > 0
+	}
+	return true
 }
 
 // patchCopy fills what it can of a stored copy with a patch that is stored here.
