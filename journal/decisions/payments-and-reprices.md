@@ -31,6 +31,9 @@ over 94% busy:
 So the provider takes about 50 µs a charge. The simulator's `call_cpu` of 500 µs is near the 560 of nodes and instances. It was
 not measured for servers.
 
+On those busy cores the median answer took 110 ms and 1.3% were lost. The same run on twelve quiet cores lost none, with 62.6 ms at
+the median and 126 ms at p99, as the provider's distribution predicts. Nodes took 517 µs an answer there, and instances 1,090.
+
 ## A publish that is already warm
 
 A server's warm-up outlasts a run, so `warmed` does it beforehand. The first plan was to begin the deploy early and hold it at the
