@@ -72,6 +72,7 @@ func (l *loop) syncMembers(view *catalog.View) {
 	for _, m := range view.Members {
 		siteOf[m.Name] = m.Site
 	}
+	l.neighbours = neighbours(view.Members, l.Name)
 	l.members, l.fleet = view.Members, plan.NewFleet(siteOf, view.Draining()...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -35,6 +36,8 @@ type loop struct {
 	functions atomic.Pointer[[]*function]
 	roles     atomic.Pointer[roles]
 	cuts      atomic.Pointer[cuts]
+	observed  chan struct{} // wakes measureCores
+	idleCores atomic.Pointer[float64]
 	lastHeat  atomic.Pointer[heat.Report]
 
 	born        time.Time
@@ -42,7 +45,8 @@ type loop struct {
 	fleet       *plan.Fleet
 	members     []catalog.Member // that fleet was made from
 	shared      *dispatch.Node
-	cpu         cpuMeter
+	machine     *cores.Machine
+	neighbours  int
 	markOrdered func()
 	scaleOuts   *scaleOuts
 	deleted     map[string]*function
@@ -66,6 +70,8 @@ func newLoop(n *node) *loop {
 		node: n, inbox: make(chan letter, inboxSize), calls: make(chan func()), born: time.Now(),
 		urgent: make(chan struct{}, 1), notable: make(chan struct{}, 1), ordered: make(chan struct{}),
 	}
+	l.machine, l.observed = cores.ThisMachine(), make(chan struct{}, 1)
+	l.idleCores.Store(new(l.machine.Count()))
 	l.deleted = map[string]*function{}
 	l.markOrdered = sync.OnceFunc(func() { close(l.ordered) })
 	l.functions.Store(&[]*function{})
@@ -128,6 +134,7 @@ func (l *loop) start(shared *dispatch.Node) {
 	l.scaleOuts = &scaleOuts{catalog: l.catalog, agent: l.agent, log: l.Log, clock: &l.clock, now: l.now, function: l.function}
 	l.syncCatalog()
 	go l.run()
+	go l.measureCores()
 	if l.MemoryLimit > 0 {
 		go l.guardMemory()
 	}

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/sys/cores"
 )
 
 // lockDir creates the node's folder, and keeps a second node out of it.
@@ -25,34 +29,32 @@ func lockDir(dir string) (unlock func() error, err error) {
 	return lock.Close, nil
 }
 
-// cpuWindow is long enough for the kernel's ticks to give a fair share.
-const cpuWindow = 250 * time.Millisecond
-
-// A cpuMeter measures how idle the whole machine is.
-type cpuMeter struct {
-	at          time.Time
-	idle, total uint64
-	share       float64
+// measureCores follows the machine's idle cores and the instances' processor time, for as long as the loop looks at the node.
+// It has a goroutine of its own, since a file of /proc can keep its reader waiting.
+func (l *loop) measureCores() {
+	for {
+		l.idleCores.Store(new(l.machine.Idle(time.Now())))
+		for _, f := range *l.functions.Load() {
+			f.pool.Measure(cores.TreeClock)
+		}
+		time.Sleep(pool.MeasureEvery)
+		select {
+		case <-l.observed:
+		case <-l.catalog.Done():
+			return
+		}
+	}
 }
 
-func (m *cpuMeter) idleShare() float64 {
-	if time.Since(m.at) < cpuWindow {
-		return m.share
+// neighbours counts the other members that share the named one's cores.
+func neighbours(members []catalog.Member, self string) int {
+	machine, onEach := "", map[string]int{}
+	for _, m := range members {
+		if m.Name == self {
+			machine = m.Machine
+		} else if m.Machine != "" && !m.Draining {
+			onEach[m.Machine]++
+		}
 	}
-	m.at = time.Now()
-	stat, err := os.Open("/proc/stat")
-	if err != nil {
-		return 0.5
-	}
-	defer stat.Close()
-	line := make([]byte, 256)
-	size, _ := stat.Read(line)
-	var user, nice, system, idle, waiting, irq, softIRQ, stolen uint64
-	fmt.Sscanf(string(line[:size]), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &irq, &softIRQ, &stolen)
-	total := user + nice + system + idle + waiting + irq + softIRQ + stolen
-	if total > m.total && idle >= m.idle {
-		m.share = float64(idle-m.idle) / float64(total-m.total)
-	}
-	m.idle, m.total = idle, total
-	return m.share
+	return onEach[machine]
 }

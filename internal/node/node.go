@@ -39,6 +39,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
@@ -166,7 +167,7 @@ func (n *node) prepareGateway() (tracer *tracing.Tracer, err error) {
 
 func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 	self := catalog.Member{
-		Name: n.Name, Site: n.Site, Room: n.Room, PeerAddr: n.advertised(n.transport.Addr()),
+		Name: n.Name, Site: n.Site, Room: n.Room, Machine: cores.ThisMachine().ID(), PeerAddr: n.advertised(n.transport.Addr()),
 		GatewayURL: "http://" + n.advertised(n.GatewayListen), ControlURL: "https://" + n.advertised(n.ControlListen),
 	}
 	if n.certificates != nil {

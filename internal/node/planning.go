@@ -10,7 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -20,6 +20,7 @@ func (l *loop) observe() plan.Observation {
 	l.clearDeleted()
 	cache := l.depot.Cached()
 	seen := plan.Observation{StandbyBytes: l.standbyBytes(), CacheBytes: cache.Limit, Draining: l.drainer.reached(replacing)}
+	poll.Nudge(l.observed)
 	progress := l.catalog.Progress()
 	seen.Catalog = plan.CatalogVersion{Epoch: crc32.ChecksumIEEE([]byte(progress.Epoch)), Revision: progress.Changed}
 	seen.Reached, seen.Offline = progress.Reached, !progress.Following
@@ -53,8 +54,8 @@ func (l *loop) observe() plan.Observation {
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), FreeMemory: stats.MemoryFree,
-			Cores: float64(cores.All()), IdleCPU: l.cpu.idleShare(),
 			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams, Disk: cache.Rate,
+			Cores: l.machine.Count(), IdleCPU: *l.idleCores.Load() / l.machine.Count(), Neighbours: l.neighbours,
 		}
 		if stats.LazyUnsupported != nil {
 			seen.Heat.FreeSlots = 0
@@ -76,6 +77,7 @@ func (l *loop) obey(f *function, order plan.Order) {
 		l.depot.Follow(f.snapshot, follow.Feed)
 	}
 	l.obeyStandby(f, order)
+	f.pool.SetAllowance(order.Allowance)
 	if !l.drainer.reached(replacing) { // a draining node keeps its instances until it is relieved
 		f.pool.SetTarget(order.Instances)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
@@ -109,6 +110,7 @@ type Local struct {
 	Checking bool `cbor:",omitempty"`
 	Lost     bool `cbor:",omitempty"` // see route.Router.Lost
 
+	Usage     pool.Usage    `cbor:",omitzero"`
 	Service   time.Duration // 0 if unknown
 	StartTime time.Duration
 	// NextReady is how soon the first of the instances that are starting should be ready, if starts are slow.
@@ -134,6 +136,7 @@ type Orders struct {
 type Order struct {
 	Function  string
 	Instances int
+	Allowance pool.Allowance `cbor:",omitzero"`
 	// Keep is the node's part of the ready instances that make up the floor, or nil
 	// if the planner cannot tell. The node acts on Agent.Keep, which follows it.
 	Keep     *int `cbor:",omitempty"`

@@ -22,6 +22,8 @@ type Member struct {
 	GatewayURL string `json:"gateway_url,omitempty"`
 	ControlURL string `json:"control_url,omitempty"`
 	Room       int    `json:"room"` // instances, of all functions together
+	// Machine is the same for nodes that share their cores.
+	Machine string `json:"machine,omitempty"`
 	// Draining says that the node is out of service, or was when it stopped.
 	Draining bool `json:"draining,omitempty"`
 	// Fenced says that its rights were reclaimed, and that it has not started since.

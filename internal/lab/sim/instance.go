@@ -157,6 +157,9 @@ func (l *lane) run() {
 		mapping := time.Duration(float64(d.fn.costs.FirstRunCPU) / math.Sqrt(float64(l.runs)))
 		took = l.serviceTime() + d.hardware.slowed(d.fn.costs.HandOver+mapping)
 		took += d.compute(d.machine, d.fn.costs.InstanceCPU+mapping, instanceWakes)
+		if l.job != nil {
+			d.computed += d.hardware.slowed(d.fn.costs.InstanceCPU + mapping)
+		}
 	}
 	d.schedule(d.now+took, d.node, l)
 }
@@ -210,7 +213,8 @@ func (l *lane) finish() {
 		d.broke(&d.seen.Promises.OneSnapshot, "%s answered from an image that was lost", l.id)
 	}
 	if v != nil {
-		d.sizer.Served(took/time.Duration(d.fn.Lanes()), l.beganWhole)
+		ended := pool.Ended{Took: took, Lanes: d.fn.Lanes(), Concurrency: float64(d.fn.Lanes())} // lanes do not slow each other here
+		d.sizer.Served(d.sizer.Share(d.now, ended), l.beganWhole)
 		if d.fn.Lanes() > 1 {
 			d.sizer.Ran(took)
 		}

@@ -20,7 +20,6 @@ import (
 // These, and the behaviour in this file, mirror package node.
 const (
 	ordersPatience = 2 * time.Second // before a new node opens its gateway anyway
-	cpuWindow      = 250 * time.Millisecond
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -259,6 +258,7 @@ func (d *deployment) paceImage() {
 
 func (n *node) observe() plan.Observation {
 	n.syncImages()
+	n.measureCores()
 	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments)), StandbyBytes: n.standbyBytes(), Draining: n.phase >= replacing}
 	seen.CacheBytes = n.cacheLimit()
 	seen.Catalog.Revision, seen.Reached, seen.Offline = n.catalogRevision, n.catalogRevision, !n.reachesLedger(n.machine)
@@ -270,8 +270,8 @@ func (n *node) observe() plan.Observation {
 			Standby: d.use.Holding(n.age(), d.copy == plan.Whole, d.filling(), d.keeps()), Disk: d.diskHolding(),
 			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Outgoing: d.remixer.Outgoing(), Live: len(d.instances),
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
-			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(), Lost: d.router.Lost(d.now),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()), Outdated: d.predecessor() != nil,
+			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(), Lost: d.router.Lost(d.now), Usage: d.sizer.Usage(),
 		}
 		d.describeOpen(&seen.Functions[i])
 		d.describeInHand(&seen.Functions[i])
@@ -294,20 +294,30 @@ func (n *node) observe() plan.Observation {
 		free, idle := n.memory()
 		seen.Heat = &heat.Report{
 			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.freeRoom, FreeMemory: int64(free + idle),
-			Cores: n.machine.cores.count, IdleCPU: n.idleShare(),
 			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(), Disk: n.diskRate,
+			Cores: n.machine.cores.count, IdleCPU: n.idleCPU,
+		}
+		if n.Costs.SharedCores {
+			seen.Heat.Neighbours = len(n.machines) - 1
 		}
 	}
 	return seen
 }
 
-func (n *node) idleShare() float64 {
-	if cores, elapsed := n.machine.cores, n.now-n.cpuAt; elapsed >= cpuWindow {
-		used := cores.used(n.now)
-		n.idleCPU = max(0, 1-(used-n.cpuUsed)/cores.count/elapsed.Seconds())
-		n.cpuAt, n.cpuUsed = n.now, used
+// measureCores mirrors package node's.
+func (n *node) measureCores() {
+	cores, elapsed := n.machine.cores, n.now-n.cpuAt
+	if elapsed < pool.MeasureEvery {
+		return
 	}
-	return n.idleCPU
+	used := cores.used(n.now)
+	n.idleCPU = max(0, 1-(used-n.cpuUsed)/cores.count/elapsed.Seconds())
+	n.cpuAt, n.cpuUsed = n.now, used
+	for _, d := range n.deployments {
+		held, _ := d.olderThan(d.sizer.HeldAfter())
+		d.sizer.Computed(elapsed, d.computed, d.state(), held)
+		d.computed = 0
+	}
 }
 
 // obey carries out as much of an order as the node's own resources allow.
@@ -330,6 +340,7 @@ func (d *deployment) obey(order plan.Order) {
 		d.syncImages()
 	}
 	d.obeyStandby(order)
+	d.sizer.Allowance = order.Allowance
 	if d.phase == inService {
 		d.sizer.Target = order.Instances
 	}

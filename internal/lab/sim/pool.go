@@ -44,7 +44,8 @@ type deployment struct {
 	lastRequest             time.Duration
 
 	sizer           pool.Sizer
-	cold, alarmed   bool // its instances start as replicas; see setAlarm
+	computed        time.Duration // by its instances, since the last measurement
+	cold, alarmed   bool          // its instances start as replicas; see setAlarm
 	purse           quota.Purse
 	source          forkSource
 	forkedFor       *snapshot

@@ -31,6 +31,8 @@ type State struct {
 	// of the oldest. They matter only while nothing is Idle.
 	Overdue int
 	Longest time.Duration
+	// Recent is the requests that have had a lane for less than the deadline.
+	Recent int
 	// StartingFor is the age of the oldest instance that is starting.
 	StartingFor time.Duration
 	// Long is the instances that long requests hold or wait for. The queue moves without them.
@@ -70,6 +72,7 @@ type Sizer struct {
 	// CostlyForks says that a start keeps a core busy for as long as it takes, as a server's restore or a replica's does.
 	CostlyForks bool
 	Deadline    time.Duration // the function's
+	Allowance   Allowance
 	// Stall is how long a request is expected to wait for pages: 0 on a whole image,
 	// and Never while clones may be started but would not answer in time.
 	Stall time.Duration
@@ -80,6 +83,7 @@ type Sizer struct {
 	start    time.Duration
 	duration time.Duration // see Ran
 	served   int
+	work     work
 
 	// While instances are starting: since when none has become ready, and how long ago that was.
 	awaiting             bool
@@ -172,7 +176,7 @@ func (s *Sizer) Capacity(state State) int {
 		return 0
 	}
 	if s.Automatic && s.StartTime() < SlowStart {
-		return max(state.Ready, state.Limit)
+		return max(state.Ready, s.useful(state))
 	}
 	return state.Ready
 }
@@ -182,7 +186,7 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	s.timeStarting(now, state)
 	own := 0
 	if s.Automatic {
-		own = min(max(s.forQueue(state), s.besideLong(state)), state.Limit)
+		own = min(max(s.forQueue(state), s.besideLong(state)), s.useful(state))
 	}
 	if s.start >= SlowStart {
 		own = s.queues.update(now, own, KeptStarts*s.start)
@@ -249,7 +253,7 @@ func (s *Sizer) Wait(state State) time.Duration {
 		return Never
 	}
 	if state.Idle > 0 {
-		return s.Stall
+		return s.Stall + s.waitInside(state)
 	}
 	work := time.Duration(state.Queued+1) * (s.Pace() + s.Stall)
 	wait := Never
@@ -275,5 +279,5 @@ func (s *Sizer) Wait(state State) time.Duration {
 		wait = min(wait, tolerance+start+behind)
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
-	return max(wait, state.Oldest) + s.Stall
+	return max(wait, state.Oldest, s.waitInside(state)) + s.Stall
 }

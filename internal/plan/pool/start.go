@@ -42,7 +42,7 @@ func (s *Sizer) startsLate() bool { return s.StartTime() >= max(SlowStart, s.pat
 // Reach is the instances that the node has, or can have in time for a request that comes now.
 func (s *Sizer) Reach(state State) int {
 	if s.Automatic && !s.lastResort(state) && !s.startsLate() {
-		return max(state.Ready, state.Limit)
+		return max(state.Ready, s.useful(state))
 	}
 	return s.Capacity(state)
 }

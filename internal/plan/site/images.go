@@ -15,9 +15,9 @@ import (
 // to be down.
 func (s *survey) counted(n *surveyed) int {
 	if s.starved() {
-		return min(n.Rights, n.room)
+		return s.withinCores(n, min(n.Rights, n.room))
 	}
-	return n.room
+	return s.withinCores(n, n.room)
 }
 
 // starved says that the nodes with the image have been waiting for rights, and

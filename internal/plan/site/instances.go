@@ -32,6 +32,7 @@ func (s *survey) size() {
 		}
 	}
 	need := demand.Staff(max(busy, s.own+s.plan.Overflow))
+	need = min(need, float64(s.coresAllow(func(*surveyed) bool { return true })))
 	if !s.sized && s.startsSlowly() { // a new planner cannot tell how lately they were needed
 		need = max(need, float64(s.total((*surveyed).lasting)))
 	}
@@ -75,8 +76,10 @@ func (s *survey) assignInstances() {
 			raise(s.want, (*surveyed).lasting)
 			raise(s.want, func(n *surveyed) int { return min(n.Live, n.Limit) })
 		}
-		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.fast()) })
-		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
+		want := min(s.want, s.coresAllow((*surveyed).runs)+s.total(func(n *surveyed) int { return n.Ending }))
+		raise(want, func(n *surveyed) int { return min(n.Limit, int(n.runnable)) * btoi(n.fast()) })
+		raise(want, func(n *surveyed) int { return min(n.Limit, int(n.runnable)+1) * btoi(n.fast()) })
+		raise(want, func(n *surveyed) int { return min(n.Limit, int(n.runnable)+1) * btoi(n.Serving) })
 	}
 	floor := s.plan.Outlook.Floor
 	if s.pins != nil {

@@ -24,7 +24,8 @@ type function struct {
 	calmService time.Duration
 	steady      demand.Steady
 	foresight   demand.Foresight
-	sized       bool // by this planner, at least once
+	runnable    map[string]peak // by node; see weighCores
+	sized       bool            // by this planner, at least once
 	activeAt    time.Duration
 	quietAt     time.Duration // when requests last came slower than tuning.SustainedRate
 
@@ -66,6 +67,7 @@ type survey struct {
 	service         time.Duration
 	timed           bool    // service was measured in this site
 	claimed, open   float64 // see plan.Local
+	coresEach       float64 // that a busy instance uses; 0 if unknown
 	startTime       time.Duration
 	job             heat.Job      // a copy to one more node
 	copyTime        time.Duration // until a typical node would serve
@@ -90,6 +92,9 @@ type surveyed struct {
 	give    map[string]int
 	recall  bool
 	retain  int
+
+	cores    float64 // that the function can have there; 0 if unknown
+	runnable float64 // instances that it has, or that its room and those cores allow
 }
 
 // receiving and complete describe the newest snapshot.
@@ -200,6 +205,7 @@ func (s *survey) notePending(n *surveyed) {
 func (s *survey) decide(orders [][]plan.Order) {
 	s.checkPredictions()
 	s.describeJob()
+	s.weighCores()
 	s.size()
 	s.spreadImage()
 	s.assignInstances()
@@ -215,7 +221,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 		}
 		orders[n.index] = append(orders[n.index], plan.Order{
 			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
-			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
+			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(),
 		})
 	}
 }

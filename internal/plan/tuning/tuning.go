@@ -108,6 +108,15 @@ const (
 // carries a rise until it has been noticed and more have started. journal/decisions/slow-starts.md has the evidence.
 const SlowStartFill = 0.7
 
+// Instances and cores. journal/decisions/cores.md has the evidence.
+const (
+	// CoresLinger outlasts a wave of starts, which fills the cores only for a moment.
+	CoresLinger = 500 * time.Millisecond
+	// ClaimedCores is the share of its cores that a node's functions may grow into though none is idle.
+	// It is below what they get when their own requests fill the machine, or they would grow without end.
+	ClaimedCores = 0.4
+)
+
 // Requests between sites.
 const (
 	// Utilization is how busy a site's instances may be before it spills.

@@ -19,11 +19,14 @@ type running struct {
 	request *fair.Request
 	on      *instance
 	since   time.Time
+	alone   bool // its instance had no other then
 }
 
-func (p *Pool) stopRunning(request *fair.Request) {
+func (p *Pool) stopRunning(request *fair.Request) (beganAlone bool) {
 	at := slices.IndexFunc(p.running, func(r running) bool { return r.request == request })
+	beganAlone = p.running[at].alone
 	p.running = slices.Delete(p.running, at, at+1)
+	return beganAlone
 }
 
 // olderThan counts the requests that have had a lane of a ready instance for that long.

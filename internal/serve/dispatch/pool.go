@@ -100,6 +100,7 @@ type Pool struct {
 	born     time.Time
 	executed atomic.Uint64
 	lives    sync.WaitGroup // one for each instance
+	meter    meter          // belongs to the caller of Measure
 
 	mu        sync.Mutex
 	sizer     pool.Sizer
@@ -277,6 +278,7 @@ type Status struct {
 	Leaving              int // the rights that a gift has set aside
 	Capacity             int
 	Speed                float64
+	Usage                pool.Usage
 	Service, StartTime   time.Duration
 	NextReady            time.Duration // these four are as in plan.Local
 	Claimed, Open        float64
@@ -296,7 +298,7 @@ func (p *Pool) Status() Status {
 		Ready: p.ready, Outgoing: p.remixer.Outgoing(), Live: len(p.instances), Queued: p.queue.Len() + p.lined,
 		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
 		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
-		Executed: p.executed.Load(), LastFailure: p.failure, Ending: p.ending(),
+		Executed: p.executed.Load(), LastFailure: p.failure, Ending: p.ending(), Usage: p.sizer.Usage(),
 	}
 	s.Spares = p.processes() - s.Live
 	p.describeOpen(&s)
@@ -314,7 +316,7 @@ func (s Status) Local() plan.Local {
 	return plan.Local{
 		Serving: s.Serving, Slow: s.Slow, Speed: s.Speed, Ready: s.Ready, Outgoing: s.Outgoing, Live: s.Live,
 		Rights: s.Rights, Leaving: s.Leaving, Limit: s.Limit, Capacity: s.Capacity, Service: s.Service,
-		StartTime: s.StartTime, NextReady: s.NextReady, Claimed: s.Claimed, Open: s.Open, Free: s.Free, Ending: s.Ending,
+		StartTime: s.StartTime, NextReady: s.NextReady, Claimed: s.Claimed, Open: s.Open, Free: s.Free, Ending: s.Ending, Usage: s.Usage,
 	}
 }
 
@@ -353,6 +355,10 @@ func (p *Pool) state() pool.State {
 	}
 	if p.split() && p.nextIdle() < 0 {
 		s.Idle = 0
+	}
+	if p.sizer.QueuesInside(s) {
+		old, _ := p.olderThan(p.sizer.Deadline)
+		s.Recent = len(p.running) - old
 	}
 	if s.Idle == 0 {
 		s.Overdue, s.Longest = p.olderThan(p.sizer.OverdueAfter())

@@ -89,7 +89,7 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 	defer p.mu.Unlock()
 	release := p.release
 	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
-	p.stopRunning(joined)
+	alone := p.stopRunning(joined)
 	p.shares.Leave(time.Since(p.born), joined, took)
 	overdue, isOverdue := errors.AsType[*runtime.Overdue](err)
 	switch in.slow = occupied; {
@@ -103,9 +103,8 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 	case err != nil:
 		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
 	default:
-		// Planning counts in whole instances. Requests beyond those that an instance really
-		// works on at once only wait for each other inside it.
-		share := time.Duration(float64(took) / max(in.concurrency, float64(min(in.busy, in.lanes))))
+		ended := pool.Ended{Took: took, Alone: alone, Lanes: in.lanes, Busy: in.busy, Concurrency: in.concurrency}
+		share := p.sizer.Share(time.Since(p.born), ended)
 		if joined.Long {
 			p.sizer.ServedLong(share)
 		} else {

@@ -1,0 +1,131 @@
+package pool
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// How long a request takes says little of what it costs, since it may be waiting for a host or for a core. The
+// rules in this file go by the instances' processor time as well. journal/decisions/cores.md has the evidence.
+
+const (
+	// MeasureEvery is how often the processor time is read. The kernel gives idle time in steps of a tenth of that.
+	MeasureEvery = 100 * time.Millisecond
+	// usageSmoothing is the time constant of a Usage.
+	usageSmoothing = 150 * time.Millisecond
+	// costedRequests is the fewest requests over which their processor time is averaged.
+	costedRequests = 16
+	// fullUse is the share of their cores from which instances are taken to have a queue inside them.
+	fullUse = 0.85
+)
+
+// A Usage is what a node's ready instances of one function have lately been doing.
+type Usage struct {
+	Cores float64 // that they used
+	Busy  float64 // instances
+}
+
+// An Allowance is what the cores of a node leave to one function. Its zero value is no limit.
+type Allowance struct {
+	Cores     float64
+	Instances int // further ones would add no answers
+}
+
+type work struct {
+	usage Usage
+	// Since the last measurement.
+	held  time.Duration
+	ended float64
+	// Sums that decay together.
+	computed, requests float64
+
+	alone, aloneAt time.Duration // what requests take that find their instance empty, and when the last one ended
+	calm           time.Duration // what requests took while there were cores to spare
+	full           bool          // there are none now
+}
+
+// An Ended request is one that an instance has answered.
+type Ended struct {
+	Took  time.Duration
+	Alone bool // the instance had no other when it began
+	// Of the instance: its lanes, those in use, and how many it worked on at once with the deploy's sample.
+	Lanes, Busy int
+	Concurrency float64
+}
+
+// Share returns the time of a whole instance that a request has used, which is what planning counts in.
+//
+// The most cautious guess is that requests beyond the sample's concurrency only wait for each other. Those that
+// compute little need only their lanes, unless company slows them: a server may have fewer workers than lanes.
+func (s *Sizer) Share(now time.Duration, r Ended) time.Duration {
+	w := &s.work
+	if r.Alone {
+		weight := min(max(1.0/16, (now-w.aloneAt).Seconds()), 1)
+		w.alone = cmp.Or(w.alone, r.Took)
+		w.alone, w.aloneAt = w.alone+time.Duration(weight*float64(r.Took-w.alone)), now
+	}
+	share := float64(r.Took) / max(r.Concurrency, float64(min(r.Busy, r.Lanes)), 1)
+	if cost := w.cost(); cost > 0 && w.alone > 0 {
+		slowed := float64(s.duration)/float64(w.alone) - 1.5
+		share = min(share, max(cost, float64(r.Took)/float64(max(r.Lanes, 1)), slowed*share))
+	}
+	w.held, w.ended = w.held+time.Duration(share), w.ended+1
+	return time.Duration(share)
+}
+
+// cost is a request's processor time in nanoseconds, or 0 if that is unknown.
+func (w *work) cost() float64 {
+	if w.requests == 0 {
+		return 0
+	}
+	return w.computed / w.requests
+}
+
+// Computed takes the processor time that the ready instances have used over a span, and the requests that are older than HeldAfter.
+func (s *Sizer) Computed(span, used time.Duration, state State, held int) {
+	w := &s.work
+	kept := math.Exp(-float64(span) / float64(usageSmoothing))
+	busy := min(max(float64(w.held)/float64(span), float64(held)/float64(state.lanes())), float64(state.Ready))
+	w.usage = Usage{kept*w.usage.Cores + (1-kept)*float64(used)/float64(span), kept*w.usage.Busy + (1-kept)*busy}
+	if w.ended > 0 {
+		kept = max(kept, 1-w.ended/costedRequests)
+		w.computed, w.requests = kept*w.computed+float64(used), kept*w.requests+w.ended
+	}
+	w.held, w.ended = 0, 0
+	if w.usage.Busy < 1e-3 {
+		w.usage = Usage{}
+	}
+
+	w.full = s.Allowance.Cores > 0 && w.usage.Cores > fullUse*s.cores(state)
+	if !w.full || s.duration < w.calm {
+		w.calm = s.duration
+	}
+}
+
+// Usage is zero while the instances have next to nothing to do.
+func (s *Sizer) Usage() Usage { return s.work.usage }
+
+// cores is what the ready instances can get. None is expected to use more than one until it has.
+func (s *Sizer) cores(state State) float64 {
+	return max(s.work.usage.Cores, min(s.Allowance.Cores, float64(state.Ready)))
+}
+
+// useful is the most instances that a queue can bring.
+func (s *Sizer) useful(state State) int {
+	if s.Allowance.Cores == 0 {
+		return state.Limit
+	}
+	return min(state.Limit, s.Allowance.Instances)
+}
+
+// QueuesInside reports whether a free lane may mean a wait. State.Recent matters only then.
+func (s *Sizer) QueuesInside(state State) bool { return s.work.full && state.lanes() > 1 }
+
+// waitInside is how long a request would wait for a core after it has got its lane.
+func (s *Sizer) waitInside(state State) time.Duration {
+	if !s.QueuesInside(state) || state.Recent <= state.Ready {
+		return 0
+	}
+	return max(0, time.Duration(float64(state.Recent)*s.work.cost()/s.cores(state))-s.work.calm)
+}
