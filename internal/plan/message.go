@@ -34,7 +34,8 @@ type Relayed struct {
 
 // A Beat opens each of the four periodic messages.
 type Beat struct {
-	Next time.Duration // the next one is sent within this time
+	Next  time.Duration // the next one is sent within this time
+	Grace time.Duration `cbor:",omitempty"` // or this much later, if the sender is short of processor time
 	// Holds are the explicit requests that the receiver may not have seen.
 	// HoldStamp sums up those that the sender has.
 	Holds     []Hold

@@ -16,6 +16,9 @@ const (
 	// Silence from a peer that owes an answer, beyond its round trip.
 	suspectAfter = 60 * time.Millisecond
 	deadAfter    = 2 * time.Second
+	// A peer that has lately come back from silences is short of processor time, and is hung up on later by their
+	// sum, up to maxStutter. Meanwhile it gets no calls. The sum falls by one part in stutterFades of the time that passes.
+	maxStutter, stutterFades = 6 * time.Second, 4
 	// A peer that owes nothing is pinged after pingAfter of silence, if this node
 	// has a use for it. After staleAfter it gets no call until it has answered,
 	// since a call into an old partition would be lost.
@@ -38,6 +41,7 @@ type conn struct {
 	roundTrip atomic.Int64  // the least that a ping has taken
 	echoed    atomic.Int64  // the age at which the last ping that was answered had been sent
 	silence   time.Duration // the watchdog's own
+	steadyAt  time.Duration // likewise: the age at which the stutter will have faded
 
 	mu       sync.Mutex
 	closed   bool
@@ -350,21 +354,27 @@ func (c *conn) check() bool {
 	c.mu.Lock()
 	owes := c.pinged || len(c.calls) > 0 || len(c.serving) > 0 || c.flushing
 	c.mu.Unlock()
+	roundTrip := time.Duration(c.roundTrip.Load())
 	if c.heard.Swap(false) || !owes {
+		if c.silence > suspectAfter+roundTrip {
+			c.steadyAt = c.age() + stutterFades*min(c.stutter()+c.silence, maxStutter)
+		}
 		c.silence = 0
 		return owes
 	}
 	c.silence += watchTick
 	c.ping() // a slow function is not a dead node
-	roundTrip := time.Duration(c.roundTrip.Load())
 	if roundTrip > 0 && c.silence > suspectAfter+roundTrip {
 		c.suspect.Store(true)
 	}
-	if c.silence > deadAfter+roundTrip {
+	if c.silence > deadAfter+roundTrip+c.stutter() {
 		c.close()
 	}
 	return true
 }
+
+// stutter is as it was when the present silence began.
+func (c *conn) stutter() time.Duration { return max(0, c.steadyAt-(c.age()-c.silence)) / stutterFades }
 
 func (c *conn) close() {
 	c.suspect.Store(true)

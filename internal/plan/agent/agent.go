@@ -46,6 +46,7 @@ type Agent struct {
 	holds     holds
 	witness   witness
 	lag       catalogLag
+	late      lateness
 	out       Actions
 
 	member  reporter
@@ -202,11 +203,12 @@ func (a *Agent) Due() time.Duration {
 	if a.lead != nil {
 		due = min(due, a.lead.due)
 	}
-	return due
+	return a.late.putOff(due)
 }
 
 // Tick runs the roles that are due. It calls observe only if it needs to.
 func (a *Agent) Tick(now time.Duration, observe func() plan.Observation) {
+	a.late.turn(now, a.Due())
 	if a.member.uplink.advance(now) {
 		a.member.wake(now)
 	}
@@ -318,6 +320,17 @@ func (a *Agent) learn(now time.Duration, offered []plan.Hold) {
 	if a.lead != nil {
 		a.lead.hurry(now)
 	}
+}
+
+func (a *Agent) beat(now, period time.Duration, theirStamp uint64) plan.Beat {
+	beat := a.holds.beat(now, period, theirStamp)
+	beat.Grace = a.late.grace()
+	return beat
+}
+
+// overdueAfter is when the message that follows a beat is late, but for the usual slack.
+func (a *Agent) overdueAfter(beat plan.Beat) time.Duration {
+	return beat.Next + beat.Grace + a.late.grace()
 }
 
 // send passes a message to a node, through the others if any are named.

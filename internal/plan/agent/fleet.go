@@ -65,16 +65,16 @@ func (l *lead) hearReport(now time.Duration, from sender, site string, report *p
 
 // step reports whether any planner is left.
 func (l *lead) step(now time.Duration) bool {
-	if l.last > 0 && now > l.due+tuning.IdlePeriod {
+	if l.last > 0 && now > l.due+l.late.rest()+tuning.IdlePeriod {
 		l.doubtUntil = now + tuning.IdlePeriod + tuning.FleetSlack
 	}
-	if stalled := l.last > 0 && now > l.due+tuning.FleetSlack/2; stalled {
+	if stalled := l.last > 0 && now > l.due+l.late.grace()+tuning.FleetSlack/2; stalled {
 		for _, p := range l.planners {
 			p.heardAt += now - max(l.due, p.heardAt)
 		}
 	}
 	l.planners = slices.DeleteFunc(l.planners, func(p *plannerState) bool {
-		return now > p.heardAt+p.Report.Next+tuning.FleetSlack
+		return now > p.heardAt+l.overdueAfter(p.Report.Beat)+tuning.FleetSlack
 	})
 	period := tuning.IdlePeriod
 	for _, p := range l.planners {
@@ -97,7 +97,7 @@ func (l *lead) step(now time.Duration) bool {
 		for l.sites[at].Name != p.Name {
 			at++
 		}
-		message := &plan.Plan{Beat: l.holds.beat(now, period, p.Report.HoldStamp)}
+		message := &plan.Plan{Beat: l.beat(now, period, p.Report.HoldStamp)}
 		if l.sites[at] == &p.Site {
 			message.Functions = plans[at]
 		} else {
@@ -175,7 +175,7 @@ func (l *lead) listFurther(p *plannerState, plans []plan.SitePlan) {
 }
 
 func (p *plannerState) onTime(now time.Duration) bool {
-	return now < p.heardAt+p.Report.Next+tuning.SiteSlack
+	return now < p.heardAt+p.Report.Next+p.Report.Grace+tuning.SiteSlack
 }
 
 // Reporting counts the nodes whose reports reach this one as the lead.

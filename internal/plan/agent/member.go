@@ -37,13 +37,13 @@ func (m *reporter) report(now time.Duration, seen plan.Observation) {
 	}
 	m.ran(now, period)
 	m.out.TestSpeed = append(m.out.TestSpeed, out.TestSpeed...)
-	out.Report.Beat = m.holds.beat(now, period, m.plannerStamp)
+	out.Report.Beat = m.beat(now, period, m.plannerStamp)
 	out.Report.Catalog = seen.Catalog
 	m.uplink.report(now, &plan.Message{Report: out.Report})
 }
 
 func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Orders) {
-	planner, anew := m.uplink.hear(now, from, orders.Next)
+	planner, anew := m.uplink.hear(now, from, m.overdueAfter(orders.Beat))
 	if !planner {
 		return
 	}

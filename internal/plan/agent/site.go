@@ -61,7 +61,7 @@ func (p *planner) hearReport(now time.Duration, from sender, report *plan.Report
 }
 
 func (p *planner) hearPlan(now time.Duration, from sender, message *plan.Plan) {
-	if lead, _ := p.uplink.hear(now, from, message.Next); !lead {
+	if lead, _ := p.uplink.hear(now, from, p.overdueAfter(message.Beat)); !lead {
 		return
 	}
 	p.leadStamp = message.HoldStamp
@@ -97,10 +97,10 @@ func (p *planner) greetLead(now time.Duration) {
 }
 
 func (p *planner) step(now time.Duration) {
-	if p.last > 0 && now > p.due+tuning.SiteSlack/2 {
+	if p.last > 0 && now > p.due+p.late.grace()+tuning.SiteSlack/2 {
 		p.since = now // this node was held up, so its members only seem to be silent
 	}
-	if p.last > 0 && now > p.due+tuning.IdlePeriod {
+	if p.last > 0 && now > p.due+p.late.rest()+tuning.IdlePeriod {
 		p.doubtUntil = now + tuning.IdlePeriod + tuning.SiteSlack
 	}
 	period := tuning.IdlePeriod
@@ -108,15 +108,15 @@ func (p *planner) step(now time.Duration) {
 	for _, name := range p.fleet.Nodes(p.site) {
 		n := p.nodes[name]
 		switch {
-		case n != nil && now <= n.heardAt+n.Report.Next+tuning.SiteSlack:
+		case n != nil && now <= n.heardAt+p.overdueAfter(n.Report.Beat)+tuning.SiteSlack:
 			live = append(live, n)
 			period = min(period, n.Report.Next)
-		case now < p.since+tuning.PlannerWarmUp && !p.lag.behind(now):
+		case now < p.since+p.late.grace()+tuning.PlannerWarmUp && !p.lag.behind(now):
 			// Call back those that have gone over to a stand-in.
-			p.send(now, name, &plan.Message{Orders: &plan.Orders{Beat: plan.Beat{Next: tuning.SitePeriod}}})
+			p.send(now, name, &plan.Message{Orders: &plan.Orders{Beat: plan.Beat{Next: tuning.SitePeriod, Grace: p.late.grace()}}})
 		}
 	}
-	warm := len(live) == len(p.fleet.Nodes(p.site)) || now >= p.since+tuning.PlannerWarmUp
+	warm := len(live) == len(p.fleet.Nodes(p.site)) || now >= p.since+p.late.grace()+tuning.PlannerWarmUp
 	if !warm {
 		period = tuning.SitePeriod
 	}
@@ -135,7 +135,7 @@ func (p *planner) step(now time.Duration) {
 	p.log(out.Events)
 	p.testify(now, out.Events)
 	for i, n := range live {
-		p.send(now, n.Name, &plan.Message{Orders: &plan.Orders{Beat: p.holds.beat(now, period, n.Report.HoldStamp), Functions: out.Orders[i]}}, n.via...)
+		p.send(now, n.Name, &plan.Message{Orders: &plan.Orders{Beat: p.beat(now, period, n.Report.HoldStamp), Functions: out.Orders[i]}}, n.via...)
 	}
 	p.distances.probe(now)
 	p.distances.check(now, out.Spill)
@@ -147,7 +147,7 @@ func (p *planner) step(now time.Duration) {
 func (p *planner) reportToLead(now, period time.Duration, nodes int, summaries []plan.SiteSummary) {
 	p.reporting.ran(now, period)
 	p.uplink.report(now, &plan.Message{SiteReport: &plan.SiteReport{
-		Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes, Catalog: p.lag.own, Behind: p.lag.behind(now),
+		Beat: p.beat(now, period, p.leadStamp), Nodes: nodes, Catalog: p.lag.own, Behind: p.lag.behind(now),
 		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable, Functions: summaries,
 	}})
 }

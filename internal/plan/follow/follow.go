@@ -18,6 +18,11 @@ const (
 	// retryEvery is how often firstWidth of the candidates passed over are probed.
 	retryEvery = 500 * time.Millisecond
 
+	// A leader that was given up, and is heard again within mistakeShows, was only late. Each
+	// such mistake beyond freeMistakes doubles all waits, up to maxDoublings times. One is forgotten in each mistakeLasts.
+	mistakeShows, mistakeLasts = 5 * time.Second, 15 * time.Second
+	freeMistakes, maxDoublings = 2, 4
+
 	never = time.Duration(1 << 62)
 )
 
@@ -30,6 +35,22 @@ type Follower struct {
 	search     search
 	retryAt    time.Duration
 	retried    int // the rank that is next to be probed again
+
+	gaveUpAt      time.Duration
+	mistakesUntil time.Duration // when all are forgotten
+}
+
+// stretched is a wait as it is now. Many searches at once cost enough processor time to cause the next ones.
+func (f *Follower) stretched(now, wait time.Duration) time.Duration {
+	mistakes := (f.mistakesUntil - now + mistakeLasts - 1) / mistakeLasts
+	return wait << max(0, mistakes-freeMistakes)
+}
+
+func (f *Follower) noteReturn(now time.Duration) {
+	if f.gaveUpAt > 0 && now < f.gaveUpAt+f.stretched(now, mistakeShows) {
+		f.mistakesUntil = min(max(f.mistakesUntil, now)+mistakeLasts, now+(freeMistakes+maxDoublings)*mistakeLasts)
+	}
+	f.gaveUpAt = 0
 }
 
 // A search looks for the successor of a leader that is overdue.
@@ -49,7 +70,7 @@ func (f *Follower) SetCandidates(candidates []string) {
 		return
 	}
 	if kept := f.current + 1; f.candidates == nil || len(candidates) < kept || !slices.Equal(candidates[:kept], f.candidates[:kept]) {
-		*f = Follower{slack: f.slack}
+		*f = Follower{slack: f.slack, mistakesUntil: f.mistakesUntil}
 	}
 	f.candidates, f.search = candidates, search{}
 }
@@ -89,7 +110,7 @@ func (f *Follower) Advance(now time.Duration) (preferred, successors []string) {
 			preferred = append(preferred, f.candidates[f.retried%f.current])
 			f.retried++
 		}
-		f.retryAt = now + retryEvery
+		f.retryAt = now + f.stretched(now, retryEvery)
 	}
 	return preferred, successors
 }
@@ -102,18 +123,18 @@ func (f *Follower) nextRound(now time.Duration) (leader, successors []string) {
 			f.current = f.self()
 		}
 		f.expect(now, f.slack) // it has a role to take up
-		f.retryAt, f.retried = now+retryEvery, 0
+		f.retryAt, f.retried, f.gaveUpAt = now+retryEvery, 0, now
 		return nil, nil
 	}
 	if s.successor == 0 {
 		s.width = max(firstWidth, widening*s.width)
 	}
-	f.roundAt = now + f.slack/rounds
+	f.roundAt = now + f.stretched(now, f.slack)/rounds
 	return []string{f.Leader()}, f.candidates[f.current+1 : min(f.current+s.width, f.self())]
 }
 
 func (f *Follower) expect(now, next time.Duration) {
-	f.roundAt, f.search = now+next+f.slack/rounds, search{}
+	f.roundAt, f.search = now+next+f.stretched(now, f.slack)/rounds, search{}
 }
 
 // Heard takes a candidate's message, which promises another within next. It
@@ -130,6 +151,7 @@ func (f *Follower) Heard(now time.Duration, from string, next time.Duration) boo
 	}
 	if rank < f.current {
 		f.current, f.retryAt, f.retried = rank, now, 0 // there may be a better one still
+		f.noteReturn(now)
 	}
 	f.expect(now, next)
 	return true

@@ -193,6 +193,8 @@ const (
 	// How overdue a message may be before its sender is given up.
 	SiteSlack  = 150 * time.Millisecond
 	FleetSlack = 300 * time.Millisecond
+	// A node whose turns come later than OrdinaryLateness adds GraceFactor times the excess to those, up to MaxGrace.
+	OrdinaryLateness, GraceFactor, MaxGrace = 10 * time.Millisecond, 8, 2 * time.Second
 	// How long a new planner, or a new lead, waits for the rest to report before it decides
 	// anything. They give up on the old one at about the same moment.
 	PlannerWarmUp = 60 * time.Millisecond
