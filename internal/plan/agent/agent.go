@@ -295,12 +295,10 @@ func (a *Agent) hearProbe(now time.Duration, from sender, site string, probe pla
 			a.send(now, from.node, &plan.Message{Probe: &probe}, from.via...)
 		}
 	case probe.For == plan.Planner:
-		if _, anew := a.member.uplink.hear(now, from, tuning.SiteSlack); anew {
-			a.member.wake(now)
-		}
+		a.member.hearPlanner(now, from, tuning.SiteSlack+a.late.grace())
 	case a.planner == nil:
 	case probe.For == plan.Lead:
-		if _, anew := a.planner.uplink.hear(now, from, tuning.FleetSlack); anew {
+		if _, anew := a.planner.uplink.hear(now, from, tuning.FleetSlack+a.late.grace()); anew {
 			a.planner.greetLead(now)
 		}
 	default:

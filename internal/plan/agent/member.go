@@ -42,13 +42,22 @@ func (m *reporter) report(now time.Duration, seen plan.Observation) {
 	m.uplink.report(now, &plan.Message{Report: out.Report})
 }
 
-func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Orders) {
-	planner, anew := m.uplink.hear(now, from, m.overdueAfter(orders.Beat))
-	if !planner {
-		return
-	}
-	if anew {
+// hearPlanner reports whether the sender is the node's planner. One that was only late gets
+// a single report: a spell of frequent ones from all its members would make it late again.
+func (m *reporter) hearPlanner(now time.Duration, from sender, next time.Duration) bool {
+	before := m.uplink.Leader()
+	planner, anew := m.uplink.hear(now, from, next)
+	if anew && from.node != before {
 		m.wake(now)
+	} else if anew {
+		m.hurry(now)
+	}
+	return planner
+}
+
+func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Orders) {
+	if !m.hearPlanner(now, from, m.overdueAfter(orders.Beat)) {
+		return
 	}
 	m.plannerStamp = orders.HoldStamp
 	for _, order := range orders.Functions {

@@ -22,6 +22,8 @@ const (
 	// such mistake beyond freeMistakes doubles all waits, up to maxDoublings times. One is forgotten in each mistakeLasts.
 	mistakeShows, mistakeLasts = 5 * time.Second, 15 * time.Second
 	freeMistakes, maxDoublings = 2, 4
+	// So many searches that the leader itself ends count as one.
+	searchesAMistake = 4
 
 	never = time.Duration(1 << 62)
 )
@@ -48,9 +50,13 @@ func (f *Follower) stretched(now, wait time.Duration) time.Duration {
 
 func (f *Follower) noteReturn(now time.Duration) {
 	if f.gaveUpAt > 0 && now < f.gaveUpAt+f.stretched(now, mistakeShows) {
-		f.mistakesUntil = min(max(f.mistakesUntil, now)+mistakeLasts, now+(freeMistakes+maxDoublings)*mistakeLasts)
+		f.noteMistake(now, mistakeLasts)
 	}
 	f.gaveUpAt = 0
+}
+
+func (f *Follower) noteMistake(now, lasts time.Duration) {
+	f.mistakesUntil = min(max(f.mistakesUntil, now)+lasts, now+(freeMistakes+maxDoublings)*mistakeLasts)
 }
 
 // A search looks for the successor of a leader that is overdue.
@@ -152,6 +158,8 @@ func (f *Follower) Heard(now time.Duration, from string, next time.Duration) boo
 	if rank < f.current {
 		f.current, f.retryAt, f.retried = rank, now, 0 // there may be a better one still
 		f.noteReturn(now)
+	} else if f.Searching() {
+		f.noteMistake(now, mistakeLasts/searchesAMistake)
 	}
 	f.expect(now, next)
 	return true

@@ -62,3 +62,25 @@ func TestSearchCostsWhatTheDeathsDo(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderThatKeepsComingLateIsWaitedForLonger(t *testing.T) {
+	f, now := New(150*ms), time.Duration(0)
+	f.SetCandidates([]string{"late", "self"})
+	givenUp := 0
+	for range 100 {
+		f.Heard(now, "late", 25*ms)
+		pass(f, &now, 500*ms)
+		if f.Leader() != "late" {
+			givenUp++
+		}
+	}
+	if givenUp > 10 {
+		t.Errorf("it was given up after %d of its 100 messages", givenUp)
+	}
+	pass(f, &now, 2*time.Minute, "late")
+	f.Heard(now, "late", 25*ms)
+	pass(f, &now, 200*ms)
+	if f.Leader() != "self" {
+		t.Error("after a calm spell its death is noticed late")
+	}
+}

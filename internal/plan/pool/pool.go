@@ -279,5 +279,5 @@ func (s *Sizer) Wait(state State) time.Duration {
 		wait = min(wait, tolerance+start+behind)
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
-	return max(wait, state.Oldest, s.waitInside(state)) + s.Stall
+	return max(wait, state.Oldest) + s.waitInside(state) + s.Stall
 }

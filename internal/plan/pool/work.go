@@ -127,5 +127,5 @@ func (s *Sizer) waitInside(state State) time.Duration {
 	if !s.QueuesInside(state) || state.Recent <= state.Ready {
 		return 0
 	}
-	return max(0, time.Duration(float64(state.Recent)*s.work.cost()/s.cores(state))-s.work.calm)
+	return max(0, time.Duration(float64(state.Recent)*s.work.cost()/s.cores(state))-min(s.work.calm, s.work.alone))
 }

@@ -40,38 +40,54 @@ func (s *survey) weighCores() {
 	for _, n := range s.members {
 		n.runnable = float64(n.room)
 		if s.coresEach > 0 && n.Heat.Cores > 0 && s.Now-n.HeatAt < tuning.OrderLasts {
-			n.cores = n.availableCores()
+			n.cores = n.Usage.Cores + n.furtherCores(used/float64(len(s.members)))
 			s.runnable[n.Name] = peaks[n.Name].with(s.Now, n.busy()+(n.cores-n.Usage.Cores)/s.coresEach)
 			n.runnable = min(n.runnable, s.runnable[n.Name].value)
 		}
-		n.runnable = max(n.runnable, float64(n.Live))
 	}
 }
 
 // busy counts slow requests as soon as they are reported, which is before they are measured.
 func (n *surveyed) busy() float64 { return max(n.Usage.Busy, min(n.Claimed, float64(n.Ready))) }
 
-// availableCores is what the function uses on the node, and its part of the idle cores. Where others
-// have filled those, it still has a claim to some, which it can only win by running instances.
-func (n *surveyed) availableCores() float64 {
-	nodes, functions := float64(1+n.Heat.Neighbours), 1
+// furtherCores is what the function could add to those that it uses on the node. A request also takes processor time from
+// nodes and from whatever it calls, so all that runs there is taken to grow alike. Where others have filled the
+// cores the function still has a claim to some, which it can only win by running instances.
+func (n *surveyed) furtherCores(sitesMean float64) float64 {
+	used, functions := n.Usage.Cores, 1
+	if n.Heat.Neighbours > 0 {
+		used = sitesMean // it makes no difference which of them runs an instance
+	}
 	for i := range n.Report.Functions {
 		other := &n.Report.Functions[i]
-		functions += btoi(other.Function != n.Function && other.Usage.Cores > n.Usage.Cores/2)
+		functions += btoi(other.Function != n.Function && other.Usage.Cores > used/2)
 	}
 	idle := n.Heat.Cores * n.Heat.IdleCPU
-	part := max(1/nodes, n.Usage.Cores/max(n.Heat.Cores-idle, n.Usage.Cores, 1e-9))
-	return max(n.Usage.Cores+part*idle, tuning.ClaimedCores*n.Heat.Cores/nodes/float64(functions))
+	claim := tuning.ClaimedCores * n.Heat.Cores / float64((1+n.Heat.Neighbours)*functions)
+	return max(idle*used/max(n.Heat.Cores-idle, used, 1e-9), claim-used)
 }
 
 // coresAllow is the most instances that add answers on the nodes that qualify. It is one at least.
+// A start is not made for a small part of an instance, unless demand is already beyond the others.
 func (s *survey) coresAllow(qualifies func(*surveyed) bool) int {
-	total := 0.0
+	runnable, live := 0.0, 0
 	for _, n := range s.members {
-		total += n.runnable * float64(btoi(qualifies(n)))
+		if qualifies(n) {
+			runnable, live = runnable+n.runnable, live+n.Live
+		}
 	}
-	return max(1, int(math.Round(total)))
+	allowed := max(1, math.Round(runnable))
+	if min(runnable, s.presentLoad()) > allowed*tuning.WorthAStart {
+		allowed++
+	}
+	return max(int(allowed), live)
 }
+
+// presentLoad is in busy instances.
+func (s *survey) presentLoad() float64 { return s.entry.Add(s.imported).Once * s.service.Seconds() }
+
+// mostInstances is a node's part of coresAllow, rounded down.
+func (n *surveyed) mostInstances() int { return max(n.Live, int(n.runnable)) }
 
 // withinCores lowers a node's room to what its cores could run if they did nothing else. The idle
 // ones would be no guide to where images should go, since copies use them up.
@@ -79,7 +95,7 @@ func (s *survey) withinCores(n *surveyed, room int) int {
 	if n.cores == 0 {
 		return room
 	}
-	most := max(n.runnable, n.Heat.Cores/float64(1+n.Heat.Neighbours)/s.coresEach)
+	most := max(n.runnable, float64(n.Live), n.Heat.Cores/float64(1+n.Heat.Neighbours)/s.coresEach)
 	return int(min(float64(room), math.Ceil(most)))
 }
 
@@ -88,5 +104,5 @@ func (n *surveyed) allowance() pool.Allowance {
 	if n.cores == 0 {
 		return pool.Allowance{}
 	}
-	return pool.Allowance{Cores: n.cores, Instances: max(n.target, int(n.runnable))}
+	return pool.Allowance{Cores: n.cores, Instances: max(n.target, n.mostInstances())}
 }

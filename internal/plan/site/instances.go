@@ -32,7 +32,8 @@ func (s *survey) size() {
 		}
 	}
 	need := demand.Staff(max(busy, s.own+s.plan.Overflow))
-	need = min(need, float64(s.coresAllow(func(*surveyed) bool { return true })))
+	allowed := s.coresAllow(func(*surveyed) bool { return true })
+	need, s.coresFull = min(need, float64(allowed)), allowed < room && allowed <= s.total((*surveyed).lasting)
 	if !s.sized && s.startsSlowly() { // a new planner cannot tell how lately they were needed
 		need = max(need, float64(s.total((*surveyed).lasting)))
 	}
@@ -77,9 +78,9 @@ func (s *survey) assignInstances() {
 			raise(s.want, func(n *surveyed) int { return min(n.Live, n.Limit) })
 		}
 		want := min(s.want, s.coresAllow((*surveyed).runs)+s.total(func(n *surveyed) int { return n.Ending }))
-		raise(want, func(n *surveyed) int { return min(n.Limit, int(n.runnable)) * btoi(n.fast()) })
-		raise(want, func(n *surveyed) int { return min(n.Limit, int(n.runnable)+1) * btoi(n.fast()) })
-		raise(want, func(n *surveyed) int { return min(n.Limit, int(n.runnable)+1) * btoi(n.Serving) })
+		raise(want, func(n *surveyed) int { return min(n.Limit, n.mostInstances()) * btoi(n.fast()) })
+		raise(want, func(n *surveyed) int { return min(n.Limit, n.mostInstances()+1) * btoi(n.fast()) })
+		raise(want, func(n *surveyed) int { return min(n.Limit, n.mostInstances()+1) * btoi(n.Serving) })
 	}
 	floor := s.plan.Outlook.Floor
 	if s.pins != nil {

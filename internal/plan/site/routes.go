@@ -28,7 +28,7 @@ func (s *survey) routes() *route.Table {
 	}
 	for _, n := range s.members {
 		t.Expecting = t.Expecting || n.receiving()
-		t.Startable += max(0, n.Limit-n.Ready) * btoi(slowRequests && n.fast() && s.policy.Automatic())
+		t.Startable += max(0, min(n.Limit, n.mostInstances())-n.Ready) * btoi(slowRequests && n.fast() && s.policy.Automatic())
 		if n.Capacity == 0 {
 			continue
 		}
@@ -48,11 +48,11 @@ func (s *survey) routes() *route.Table {
 	return t
 }
 
-// nextInstance is how soon the site can have one more instance, or 0 if quota or room allow none.
+// nextInstance is how soon the site can have one more instance, or 0 if quota, room or cores allow none.
 // For slow requests, one that another site starts will do.
 func (s *survey) nextInstance() (next time.Duration) {
 	o, room := s.plan.Outlook, s.total(func(n *surveyed) int { return max(0, n.room-n.Ready) })
-	if s.policy.Automatic() && (room > 0 || s.claimed > 0 && o.FleetReady < o.FleetRoom) && o.FleetReady < o.FleetHeld {
+	if s.policy.Automatic() && !s.coresFull && (room > 0 || s.claimed > 0 && o.FleetReady < o.FleetRoom) && o.FleetReady < o.FleetHeld {
 		next = tuning.ReactionTime + s.startTime
 	}
 	for _, n := range s.members {

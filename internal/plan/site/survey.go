@@ -67,6 +67,7 @@ type survey struct {
 	service         time.Duration
 	timed           bool    // service was measured in this site
 	claimed, open   float64 // see plan.Local
+	coresFull       bool    // further instances would add no answers
 	coresEach       float64 // that a busy instance uses; 0 if unknown
 	startTime       time.Duration
 	job             heat.Job      // a copy to one more node
@@ -94,7 +95,7 @@ type surveyed struct {
 	retain  int
 
 	cores    float64 // that the function can have there; 0 if unknown
-	runnable float64 // instances that it has, or that its room and those cores allow
+	runnable float64 // instances that its room and those cores allow
 }
 
 // receiving and complete describe the newest snapshot.
@@ -271,7 +272,8 @@ func (s *survey) summary() plan.SiteSummary {
 			sum.Serving, sum.Free = append(sum.Serving, n.Name), sum.Free+n.Free
 		}
 	}
-	sum.Unused = max(0, int(tuning.SlowStartFill*float64(sum.Limit)-s.open))
+	usable := min(sum.Limit, s.coresAllow((*surveyed).runs))
+	sum.Unused = max(0, int(tuning.SlowStartFill*float64(usable)-max(s.claimed, s.presentLoad())))
 	if s.Doubtful {
 		sum.Ready, sum.Lasting, sum.Kept, sum.Unconfirmed = 0, 0, 0, 0 // nobody may be told of instances that have died since
 	}

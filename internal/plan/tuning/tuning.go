@@ -114,7 +114,9 @@ const (
 	CoresLinger = 500 * time.Millisecond
 	// ClaimedCores is the share of its cores that a node's functions may grow into though none is idle.
 	// It is below what they get when their own requests fill the machine, or they would grow without end.
-	ClaimedCores = 0.4
+	ClaimedCores = 0.3
+	// WorthAStart is how many times the answers one more instance must bring, when it would get under half of the cores that it could use.
+	WorthAStart = 1.08
 )
 
 // Requests between sites.
