@@ -51,6 +51,8 @@ type CloneSpec struct {
 	Image    *image.Image
 	// Trace asks for a clone that can serve as a Tracer, though its first touches cost more.
 	Trace bool
+	// Yield says that other instances are under load, so that a replica's start should take only idle cores.
+	Yield bool
 	// Grow asks the node to set aside more memory for the clone than it has so far.
 	// If it is nil, there is no more.
 	Grow func(bytes int64) bool

@@ -22,7 +22,7 @@ const (
 	// such mistake beyond freeMistakes doubles all waits, up to maxDoublings times. One is forgotten in each mistakeLasts.
 	mistakeShows, mistakeLasts = 5 * time.Second, 15 * time.Second
 	freeMistakes, maxDoublings = 2, 4
-	// So many searches that the leader itself ends count as one.
+	// So many searches that change nothing count as one.
 	searchesAMistake = 4
 
 	never = time.Duration(1 << 62)
@@ -53,6 +53,12 @@ func (f *Follower) noteReturn(now time.Duration) {
 		f.noteMistake(now, mistakeLasts)
 	}
 	f.gaveUpAt = 0
+}
+
+func (f *Follower) noteFutileSearch(now time.Duration) {
+	if f.Searching() {
+		f.noteMistake(now, mistakeLasts/searchesAMistake)
+	}
 }
 
 func (f *Follower) noteMistake(now, lasts time.Duration) {
@@ -106,7 +112,8 @@ func (f *Follower) Due() time.Duration {
 func (f *Follower) Advance(now time.Duration) (preferred, successors []string) {
 	switch {
 	case f.current == f.self() || now < f.roundAt:
-	case f.roundAt == 0 || now > f.roundAt+f.slack/2: // if this node was held up, the silence is not the leader's
+	case f.roundAt == 0 || now > f.roundAt+f.stretched(now, f.slack)/2: // if this node was held up, the silence is not the leader's
+		f.noteFutileSearch(now)
 		f.expect(now, 0)
 	default:
 		preferred, successors = f.nextRound(now)
@@ -158,8 +165,8 @@ func (f *Follower) Heard(now time.Duration, from string, next time.Duration) boo
 	if rank < f.current {
 		f.current, f.retryAt, f.retried = rank, now, 0 // there may be a better one still
 		f.noteReturn(now)
-	} else if f.Searching() {
-		f.noteMistake(now, mistakeLasts/searchesAMistake)
+	} else {
+		f.noteFutileSearch(now)
 	}
 	f.expect(now, next)
 	return true

@@ -31,8 +31,9 @@ type State struct {
 	// of the oldest. They matter only while nothing is Idle.
 	Overdue int
 	Longest time.Duration
-	// Recent is the requests that have had a lane for less than the deadline.
-	Recent int
+	// Recent is the requests that have had a lane for less than the deadline, and Unanswered is the age of the oldest of all.
+	Recent     int
+	Unanswered time.Duration
 	// StartingFor is the age of the oldest instance that is starting.
 	StartingFor time.Duration
 	// Long is the instances that long requests hold or wait for. The queue moves without them.

@@ -16,6 +16,8 @@ const (
 	usageSmoothing = 150 * time.Millisecond
 	// costedRequests is the fewest requests over which their processor time is averaged.
 	costedRequests = 16
+	// newFor is how long a node's first instance takes to be measured.
+	newFor = 4 * MeasureEvery
 	// fullUse is the share of their cores from which instances are taken to have a queue inside them.
 	fullUse = 0.85
 )
@@ -33,7 +35,8 @@ type Allowance struct {
 }
 
 type work struct {
-	usage Usage
+	usage    Usage
+	readyFor time.Duration // since the node last had no instance
 	// Since the last measurement.
 	held  time.Duration
 	ended float64
@@ -92,7 +95,10 @@ func (s *Sizer) Computed(span, used time.Duration, state State, held int) {
 		kept = max(kept, 1-w.ended/costedRequests)
 		w.computed, w.requests = kept*w.computed+float64(used), kept*w.requests+w.ended
 	}
-	w.held, w.ended = 0, 0
+	w.held, w.ended, w.readyFor = 0, 0, w.readyFor+span
+	if state.Ready == 0 {
+		w.readyFor = 0
+	}
 	if w.usage.Busy < 1e-3 {
 		w.usage = Usage{}
 	}
@@ -119,13 +125,29 @@ func (s *Sizer) useful(state State) int {
 	return min(state.Limit, s.Allowance.Instances)
 }
 
-// QueuesInside reports whether a free lane may mean a wait. State.Recent matters only then.
-func (s *Sizer) QueuesInside(state State) bool { return s.work.full && state.lanes() > 1 }
+// FirstAnswersWait is the wait to expect at an instance that has so many requests, and has answered none for that long.
+// A server's first requests may load and compile code for many times as long as later ones take.
+func FirstAnswersWait(open int, silence time.Duration) time.Duration {
+	return time.Duration(open) * silence
+}
+
+// QueuesInside reports whether a free lane may mean a wait. State.Recent and State.Unanswered matter only then.
+func (s *Sizer) QueuesInside(state State) bool {
+	return (s.work.full || s.isNew()) && state.lanes() > 1
+}
+
+// isNew says that the instances' first requests have yet to be measured.
+func (s *Sizer) isNew() bool { return s.Allowance.Cores > 0 && s.work.readyFor < newFor }
 
 // waitInside is how long a request would wait for a core after it has got its lane.
 func (s *Sizer) waitInside(state State) time.Duration {
-	if !s.QueuesInside(state) || state.Recent <= state.Ready {
+	switch w := &s.work; {
+	case !s.QueuesInside(state):
 		return 0
+	case s.isNew(): // only a guess, so it is too short to have a request refused
+		return min(FirstAnswersWait(state.Recent, state.Unanswered), s.Deadline/5)
+	case state.Recent > state.Ready:
+		return max(0, time.Duration(float64(state.Recent)*w.cost()/s.cores(state))-min(w.calm, w.alone))
 	}
-	return max(0, time.Duration(float64(state.Recent)*s.work.cost()/s.cores(state))-min(s.work.calm, s.work.alone))
+	return 0
 }

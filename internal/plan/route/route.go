@@ -129,6 +129,8 @@ type quote struct {
 	// vacant says that the node had no instance to offer. It is listed by mistake,
 	// as when it drains, and what it refuses says nothing of the load.
 	vacant bool
+	// unproven says that it has yet to answer after a long pause, so that its instance is probably new.
+	unproven bool
 }
 
 // full reports whether the node should be offered no more for now.
@@ -256,6 +258,9 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 			return
 		}
 		wait := r.estimate(now, c.Node, q.Service)
+		if known != nil && known.unproven && !c.Remote {
+			handicap += min(pool.FirstAnswersWait(len(known.due), now-known.owedSince), maxQuote)
+		}
 		if wait+c.RoundTrip <= affordable && wait+handicap < bestCost {
 			best, bestCost, r.due = c, wait+handicap, now+wait+c.RoundTrip+q.Service
 		}
@@ -314,7 +319,7 @@ func (r *Router) Sent(node string) {
 		r.quotes[node] = q
 	}
 	if len(q.due) == 0 {
-		q.owedSince = r.chosenAt
+		q.owedSince, q.unproven = r.chosenAt, q.vacant || r.chosenAt > q.at+windowLasts
 	}
 	q.sentSince++
 	q.due = append(q.due, r.due)

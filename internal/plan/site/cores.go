@@ -12,17 +12,24 @@ import (
 // cost their starts, and slow the others further. So demand gets no more than the cores can keep busy.
 // A hold, a minimum or a schedule is not limited. journal/decisions/cores.md has the evidence.
 
-// A peak is a figure that rises at once, and falls only after tuning.CoresLinger.
-type peak struct {
-	value float64
-	until time.Duration
+// An estimate is of the instances that a node's cores can run. Each reading of it is noisy.
+type estimate struct {
+	instances float64
+	at        time.Duration
 }
 
-func (p peak) with(now time.Duration, value float64) peak {
-	if value >= p.value || now >= p.until {
-		return peak{value, now + tuning.CoresLinger}
+// highest is for quick starts, where one too many costs little. A wave of them fills the cores only for a moment.
+func (e estimate) highest(now time.Duration, reading float64) estimate {
+	if reading >= e.instances || now >= e.at+tuning.CoresLinger {
+		return estimate{reading, now}
 	}
-	return p
+	return e
+}
+
+// mean is for slow starts, where one too many takes a core from the requests for seconds.
+func (e estimate) mean(now time.Duration, reading float64) estimate {
+	kept := math.Exp(float64(e.at-now) / float64(tuning.CoresLinger))
+	return estimate{kept*e.instances + (1-kept)*reading, now}
 }
 
 // weighCores works out how many instances each node's cores can keep busy.
@@ -35,14 +42,17 @@ func (s *survey) weighCores() {
 		// A nearly idle instance's timers would pass for a huge cost of its few requests.
 		s.coresEach = min(used/busy, max(1, used/float64(max(1, s.total(func(n *surveyed) int { return n.Ready })))))
 	}
-	peaks := s.runnable
-	s.runnable = map[string]peak{}
+	earlier, update := s.runnable, estimate.highest
+	if s.startsSlowly() {
+		update = estimate.mean
+	}
+	s.runnable = map[string]estimate{}
 	for _, n := range s.members {
 		n.runnable = float64(n.room)
 		if s.coresEach > 0 && n.Heat.Cores > 0 && s.Now-n.HeatAt < tuning.OrderLasts {
 			n.cores = n.Usage.Cores + n.furtherCores(used/float64(len(s.members)))
-			s.runnable[n.Name] = peaks[n.Name].with(s.Now, n.busy()+(n.cores-n.Usage.Cores)/s.coresEach)
-			n.runnable = min(n.runnable, s.runnable[n.Name].value)
+			s.runnable[n.Name] = update(earlier[n.Name], s.Now, min(n.runnable, n.busy()+(n.cores-n.Usage.Cores)/s.coresEach))
+			n.runnable = min(n.runnable, s.runnable[n.Name].instances)
 		}
 	}
 }

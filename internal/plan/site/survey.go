@@ -24,8 +24,8 @@ type function struct {
 	calmService time.Duration
 	steady      demand.Steady
 	foresight   demand.Foresight
-	runnable    map[string]peak // by node; see weighCores
-	sized       bool            // by this planner, at least once
+	runnable    map[string]estimate // by node; see weighCores
+	sized       bool                // by this planner, at least once
 	activeAt    time.Duration
 	quietAt     time.Duration // when requests last came slower than tuning.SustainedRate
 

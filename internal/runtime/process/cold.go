@@ -145,6 +145,7 @@ func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (run
 		return nil, cmp.Or(img.Err(), err)
 	}
 	in := r.newInstance(spec.ID, spec.Function)
+	in.yields = spec.Yield
 	if err := in.startReplica(ctx, t, img); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
@@ -152,7 +153,13 @@ func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (run
 	b.grow = spec.Grow // what it writes is no copy of anything, so dirty_budget_mb is only the first reservation
 	go in.watch(img, b)
 	go in.watchFiles()
-	return struct{ runtime.Instance }{in}, nil // it has nothing to settle, and no pages to trace
+	return replica{in, in}, nil
+}
+
+// A replica has nothing to settle, and no pages to trace.
+type replica struct {
+	runtime.Instance
+	runtime.Grower
 }
 
 // startReplica returns once the replica can be given the sample. After an error no process is left.
@@ -180,6 +187,9 @@ func (in *instance) startReplica(ctx context.Context, t *replicaTemplate, img *i
 	return nil
 }
 
+// yieldedStarts is for how many of the deploy's start times a replica leaves the cores to others. They may never be idle.
+const yieldedStarts = 3
+
 // launchReplica is launch in a new cell, under a name of the replica's own.
 func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files jail.Files) (launched, error) {
 	given, renewed, err := t.secrets.given.withoutReplaced(in.runtime.secrets, in.fn, in.output)
@@ -194,6 +204,9 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	in.adoptsNoMore.Store(true) // the warden reaps its orphans from the start
 	if err := in.open(t.jail, files, egress.Config{}, leave); err != nil {
 		return launched{}, err
+	}
+	if in.yields {
+		defer in.cell.Yield(yieldedStarts * in.fn.Start.Took)()
 	}
 	hostname := newHostname(in.fn.Name)
 	env := environment(in.fn, t.container, given, hostname)

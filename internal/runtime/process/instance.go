@@ -40,6 +40,7 @@ type instance struct {
 
 	restless bool          // it did not come to rest as it started, and is not waited for again
 	retiring chan struct{} // closed once it has more memory than it may keep
+	yields   bool          // see runtime.CloneSpec
 	grown    atomic.Uint64 // the bits of Grown
 
 	dismissal atomic.Pointer[error] // why it was told to end before it had served

@@ -147,6 +147,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	ctx, cancel := context.WithTimeout(p.ctx, limit)
 	defer cancel()
 	spec := runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }}
+	spec.Yield = p.underLoad()
 	if in.ahead != nil {
 		ctx, spec.Hold = in.ahead.ctx, p.holdSpare(in.ahead, img, &unpin)
 	}

@@ -157,7 +157,7 @@ func (p *Pool) retireSome(count int, why string, of func(*instance) bool) {
 // request, or -1. Other things being equal it is the warmest.
 func (p *Pool) nextIdle() int {
 	if !p.split() {
-		return len(p.idle) - 1
+		return p.leastBusy()
 	}
 	main, canary := -1, -1
 	for i, in := range p.idle {
@@ -171,6 +171,17 @@ func (p *Pool) nextIdle() int {
 		return canary
 	}
 	return main
+}
+
+// leastBusy spares an instance that has fallen behind, as a new one does while it compiles.
+func (p *Pool) leastBusy() int {
+	best := len(p.idle) - 1
+	for i := best - 1; i >= 0 && p.idle[best].busy > 0; i-- {
+		if p.idle[i].busy < p.idle[best].busy {
+			best = i
+		}
+	}
+	return best
 }
 
 // canaryAlone says that no other revision runs here, or is a clone's start away. Such a node

@@ -356,9 +356,9 @@ func (p *Pool) state() pool.State {
 	if p.split() && p.nextIdle() < 0 {
 		s.Idle = 0
 	}
-	if p.sizer.QueuesInside(s) {
+	if p.sizer.QueuesInside(s) && len(p.running) > 0 {
 		old, _ := p.olderThan(p.sizer.Deadline)
-		s.Recent = len(p.running) - old
+		s.Recent, s.Unanswered = len(p.running)-old, time.Since(p.running[0].since)
 	}
 	if s.Idle == 0 {
 		s.Overdue, s.Longest = p.olderThan(p.sizer.OverdueAfter())

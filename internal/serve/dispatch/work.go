@@ -24,6 +24,13 @@ func (p *Pool) SetAllowance(a pool.Allowance) {
 	p.sizer.Allowance = a
 }
 
+// underLoad says that the site's instances have requests.
+func (p *Pool) underLoad() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sizer.Allowance.Cores > 0
+}
+
 // Measure tells the sizer what the instances have computed since the last call. newClock returns a clock
 // of a process's processor time. Only one goroutine may call it, about every pool.MeasureEvery.
 func (p *Pool) Measure(newClock func(pid int) func() time.Duration) {

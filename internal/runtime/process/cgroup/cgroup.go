@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/opencontainers/cgroups"
 	"github.com/opencontainers/cgroups/fs"
@@ -202,6 +203,28 @@ func moveThread(lists []*os.File) (err error) {
 		err = errors.Join(err, failure)
 	}
 	return err
+}
+
+// yieldedPart is how many times less a group weighs while it yields.
+const yieldedPart = 10
+
+// Yield lets all others have the processors first, until end is called or the time is up.
+func (g *Group) Yield(atMost time.Duration) (end func()) {
+	g.weigh(yieldedPart)
+	timer := time.AfterFunc(atMost, func() { g.weigh(1) })
+	return func() {
+		timer.Stop()
+		g.weigh(1)
+	}
+}
+
+func (g *Group) weigh(part uint64) {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	_ = g.manager.Set(&cgroups.Resources{CpuShares: shares / part, CpuWeight: weight / part, SkipDevices: true}) // it may have been removed
 }
 
 // Unlimited is the limit on memory that a new group has.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -258,3 +259,6 @@ func (c *Cell) Err() error {
 func (c *Cell) Path(inside string) string { return c.proc("root" + inside) }
 
 func (c *Cell) proc(name string) string { return fmt.Sprintf("/proc/%d/%s", c.cmd.Process.Pid, name) }
+
+// Yield is cgroup.Group.Yield.
+func (c *Cell) Yield(atMost time.Duration) (end func()) { return c.group.Yield(atMost) }
