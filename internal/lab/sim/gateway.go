@@ -99,7 +99,7 @@ func (d *deployment) choose(origin route.Origin, due time.Duration, rerouted boo
 	}
 	return d.router.Choose(d.now, route.Question{
 		Origin: origin, Budget: due - d.now, Wait: wait, Service: d.sizer.Pace(),
-		Standing: d.sizer.Standing(state), Grows: d.sizer.Grows(state),
+		Standing: d.sizer.Standing(state), Grows: d.sizer.Grows(state), Doubt: d.sizer.Doubt(state),
 		Stranded: d.sizer.Stranded(state) || rerouted && d.sizer.Standing(state),
 	})
 }

@@ -210,7 +210,7 @@ func (a *Agent) Due() time.Duration {
 func (a *Agent) Tick(now time.Duration, observe func() plan.Observation) {
 	a.late.turn(now, a.Due())
 	if a.member.uplink.advance(now) {
-		a.member.wake(now)
+		a.member.greetPlanner(now)
 	}
 	if now >= a.member.due {
 		seen := observe()

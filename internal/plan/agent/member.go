@@ -48,11 +48,20 @@ func (m *reporter) hearPlanner(now time.Duration, from sender, next time.Duratio
 	before := m.uplink.Leader()
 	planner, anew := m.uplink.hear(now, from, next)
 	if anew && from.node != before {
-		m.wake(now)
+		m.greetPlanner(now)
 	} else if anew {
 		m.hurry(now)
 	}
 	return planner
+}
+
+// greetPlanner has a new planner hear often from the node for a while, unless there have been too many of them.
+func (m *reporter) greetPlanner(now time.Duration) {
+	if m.uplink.Backoff(now) > 1 {
+		m.hurry(now)
+	} else {
+		m.wake(now)
+	}
 }
 
 func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Orders) {

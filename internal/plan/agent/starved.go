@@ -16,7 +16,12 @@ type lateness struct {
 // turn believes only lateness that lasts, since one pause says nothing of the next turn.
 func (l *lateness) turn(now, due time.Duration) {
 	late := min(max(now-due, 0), 2*l.mean+2*tuning.OrdinaryLateness, tuning.MaxGrace/tuning.GraceFactor)
-	l.mean, l.turnAt = l.mean+(late-l.mean)/8, now
+	if late > l.mean {
+		l.mean += (late - l.mean) / 4
+	} else {
+		l.mean -= time.Duration(float64(l.mean-late) * min(1, float64(now-l.turnAt)/float64(tuning.LatenessFades)))
+	}
+	l.turnAt = now
 }
 
 // grace is the further time that a message from this node, or to it, may take.

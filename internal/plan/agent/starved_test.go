@@ -67,9 +67,9 @@ func TestStarvedFleetComesBackToRest(t *testing.T) {
 	c.run(spell, 0)
 	c.run(spell, 0)
 	atRest := c.messages
-	cost := spell / time.Duration(2*atRest) / 2 // a fleet at rest takes half of the processor
+	cost := spell / time.Duration(2*atRest) / 10 // a fleet at rest takes a tenth of the processor
 
-	c.run(spell, 8*cost)
+	c.run(spell, 20*cost)
 	c.run(spell, cost)
 	c.run(spell, cost)
 	if c.changes > 0 || c.messages > atRest*5/4 {

@@ -46,6 +46,9 @@ func (u *uplink) advance(now time.Duration) (changed bool) {
 	for _, node := range slices.Concat(preferred, successors) {
 		u.probe(now, node)
 	}
+	if backoff := u.Backoff(now); backoff > 1 && u.agent.random.IntN(backoff) > 0 {
+		preferred = nil // a probe through another node costs twice as much, and helps only if a link is cut
+	}
 	for _, node := range preferred {
 		if node != before {
 			u.probeThrough(now, u.agent.random.IntN(len(u.relays)), node)

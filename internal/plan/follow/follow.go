@@ -42,10 +42,14 @@ type Follower struct {
 	mistakesUntil time.Duration // when all are forgotten
 }
 
-// stretched is a wait as it is now. Many searches at once cost enough processor time to cause the next ones.
-func (f *Follower) stretched(now, wait time.Duration) time.Duration {
+// Backoff is how many times longer than usual it waits now. Many searches at once cost enough processor time to cause the next ones.
+func (f *Follower) Backoff(now time.Duration) int {
 	mistakes := (f.mistakesUntil - now + mistakeLasts - 1) / mistakeLasts
-	return wait << max(0, mistakes-freeMistakes)
+	return 1 << max(0, mistakes-freeMistakes)
+}
+
+func (f *Follower) stretched(now, wait time.Duration) time.Duration {
+	return wait * time.Duration(f.Backoff(now))
 }
 
 func (f *Follower) noteReturn(now time.Duration) {

@@ -77,8 +77,10 @@ func TestLeaderThatKeepsComingLateIsWaitedForLonger(t *testing.T) {
 	if givenUp > 10 {
 		t.Errorf("it was given up after %d of its 100 messages", givenUp)
 	}
-	pass(f, &now, 2*time.Minute, "late")
-	f.Heard(now, "late", 25*ms)
+	for range 2 * time.Minute / (25 * ms) {
+		pass(f, &now, 25*ms)
+		f.Heard(now, "late", 25*ms)
+	}
 	pass(f, &now, 200*ms)
 	if f.Leader() != "self" {
 		t.Error("after a calm spell its death is noticed late")

@@ -33,6 +33,14 @@ func (s *Sizer) NextReady(state State) time.Duration {
 	return (s.start - state.StartingFor).Abs()
 }
 
+// Doubt is how much longer than its Wait a request may well wait here. A slow start is often late, and so are its first answers.
+func (s *Sizer) Doubt(state State) time.Duration {
+	if s.StartTime() >= SlowStart && (state.Ready == 0 || s.isNew() && state.lanes() > 1) {
+		return s.StartTime() / 2
+	}
+	return 0
+}
+
 // patience is the longest that a request waits in a queue.
 func (s *Sizer) patience() time.Duration { return s.Deadline * 7 / 8 }
 

@@ -19,7 +19,7 @@ const (
 	// newFor is how long a node's first instance takes to be measured.
 	newFor = 4 * MeasureEvery
 	// fullUse is the share of their cores from which instances are taken to have a queue inside them.
-	fullUse = 0.85
+	fullUse = 0.8
 )
 
 // A Usage is what a node's ready instances of one function have lately been doing.
@@ -35,8 +35,11 @@ type Allowance struct {
 }
 
 type work struct {
-	usage    Usage
-	readyFor time.Duration // since the node last had no instance
+	threads float64 // the cores that each instance uses, and 1 at least
+	usage   Usage
+	// Since the node last had no instance.
+	readyFor time.Duration
+	answered int
 	// Since the last measurement.
 	held  time.Duration
 	ended float64
@@ -71,9 +74,9 @@ func (s *Sizer) Share(now time.Duration, r Ended) time.Duration {
 	share := float64(r.Took) / max(r.Concurrency, float64(min(r.Busy, r.Lanes)), 1)
 	if cost := w.cost(); cost > 0 && w.alone > 0 {
 		slowed := float64(s.duration)/float64(w.alone) - 1.5
-		share = min(share, max(cost, float64(r.Took)/float64(max(r.Lanes, 1)), slowed*share))
+		share = min(share, max(cost/w.threads, float64(r.Took)/float64(max(r.Lanes, 1)), slowed*share))
 	}
-	w.held, w.ended = w.held+time.Duration(share), w.ended+1
+	w.held, w.ended, w.answered = w.held+time.Duration(share), w.ended+1, w.answered+1
 	return time.Duration(share)
 }
 
@@ -91,19 +94,20 @@ func (s *Sizer) Computed(span, used time.Duration, state State, held int) {
 	kept := math.Exp(-float64(span) / float64(usageSmoothing))
 	busy := min(max(float64(w.held)/float64(span), float64(held)/float64(state.lanes())), float64(state.Ready))
 	w.usage = Usage{kept*w.usage.Cores + (1-kept)*float64(used)/float64(span), kept*w.usage.Busy + (1-kept)*busy}
+	w.threads = max(1, w.usage.Cores/float64(max(state.Ready, 1)))
 	if w.ended > 0 {
 		kept = max(kept, 1-w.ended/costedRequests)
 		w.computed, w.requests = kept*w.computed+float64(used), kept*w.requests+w.ended
 	}
 	w.held, w.ended, w.readyFor = 0, 0, w.readyFor+span
 	if state.Ready == 0 {
-		w.readyFor = 0
+		w.readyFor, w.answered = 0, 0
 	}
 	if w.usage.Busy < 1e-3 {
 		w.usage = Usage{}
 	}
 
-	w.full = s.Allowance.Cores > 0 && w.usage.Cores > fullUse*s.cores(state)
+	w.full = s.Allowance.Cores > 0 && max(w.usage.Cores, float64(used)/float64(span)) > fullUse*s.cores(state)
 	if !w.full || s.duration < w.calm {
 		w.calm = s.duration
 	}
@@ -137,7 +141,9 @@ func (s *Sizer) QueuesInside(state State) bool {
 }
 
 // isNew says that the instances' first requests have yet to be measured.
-func (s *Sizer) isNew() bool { return s.Allowance.Cores > 0 && s.work.readyFor < newFor }
+func (s *Sizer) isNew() bool {
+	return s.Allowance.Cores > 0 && s.work.readyFor < newFor && s.work.answered < costedRequests
+}
 
 // waitInside is how long a request would wait for a core after it has got its lane.
 func (s *Sizer) waitInside(state State) time.Duration {

@@ -98,6 +98,7 @@ type Question struct {
 	Service time.Duration
 	// See pool.Sizer.
 	Standing, Stranded, Grows bool
+	Doubt                     time.Duration
 }
 
 // A Router routes one function's requests on one node.
@@ -237,6 +238,7 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 		if q.Stranded {
 			bestCost = q.Wait // slow requests raise the toll, though their hops cost no more than others
 		}
+		bestCost += q.Doubt
 	}
 	alone := true    // no other node with an instance is answering
 	untried := false // some node may have room for more than it has yet been sent

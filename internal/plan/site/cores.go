@@ -42,6 +42,9 @@ func (s *survey) weighCores() {
 		// A nearly idle instance's timers would pass for a huge cost of its few requests.
 		s.coresEach = min(used/busy, max(1, used/float64(max(1, s.total(func(n *surveyed) int { return n.Ready })))))
 	}
+	if s.presentLoad() < float64(s.total((*surveyed).lasting)) {
+		s.keptUpAt = s.Now
+	}
 	earlier, update := s.runnable, estimate.highest
 	if s.startsSlowly() {
 		update = estimate.mean
@@ -78,7 +81,7 @@ func (n *surveyed) furtherCores(sitesMean float64) float64 {
 }
 
 // coresAllow is the most instances that add answers on the nodes that qualify. It is one at least.
-// A start is not made for a small part of an instance, unless demand is already beyond the others.
+// A start is not made for a small part of an instance, unless the others have been behind for as long as it takes.
 func (s *survey) coresAllow(qualifies func(*surveyed) bool) int {
 	runnable, live := 0.0, 0
 	for _, n := range s.members {
@@ -87,7 +90,7 @@ func (s *survey) coresAllow(qualifies func(*surveyed) bool) int {
 		}
 	}
 	allowed := max(1, math.Round(runnable))
-	if min(runnable, s.presentLoad()) > allowed*tuning.WorthAStart {
+	if min(runnable, s.presentLoad()) > allowed*tuning.WorthAStart && s.Now >= s.keptUpAt+s.startTime {
 		allowed++
 	}
 	return max(int(allowed), live)

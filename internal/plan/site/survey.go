@@ -25,6 +25,7 @@ type function struct {
 	steady      demand.Steady
 	foresight   demand.Foresight
 	runnable    map[string]estimate // by node; see weighCores
+	keptUpAt    time.Duration       // when the ready instances last sufficed
 	sized       bool                // by this planner, at least once
 	activeAt    time.Duration
 	quietAt     time.Duration // when requests last came slower than tuning.SustainedRate

@@ -116,7 +116,7 @@ const (
 	// It is below what they get when their own requests fill the machine, or they would grow without end.
 	ClaimedCores = 0.3
 	// WorthAStart is how many times the answers one more instance must bring, when it would get under half of the cores that it could use.
-	WorthAStart = 1.08
+	WorthAStart = 1.06
 )
 
 // Requests between sites.
@@ -197,6 +197,8 @@ const (
 	FleetSlack = 300 * time.Millisecond
 	// A node whose turns come later than OrdinaryLateness adds GraceFactor times the excess to those, up to MaxGrace.
 	OrdinaryLateness, GraceFactor, MaxGrace = 10 * time.Millisecond, 8, 2 * time.Second
+	// LatenessFades outlasts the gaps between the bursts of messages that make a planner late.
+	LatenessFades = 5 * time.Second
 	// How long a new planner, or a new lead, waits for the rest to report before it decides
 	// anything. They give up on the old one at about the same moment.
 	PlannerWarmUp = 60 * time.Millisecond

@@ -49,6 +49,13 @@ func (p *Pool) Outlook() (wait, service time.Duration) {
 	return p.outlook(p.state())
 }
 
+// Doubt is pool.Sizer.Doubt.
+func (p *Pool) Doubt() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sizer.Doubt(p.state())
+}
+
 func (p *Pool) outlook(state pool.State) (wait, service time.Duration) {
 	if wait = p.sizer.Wait(state); p.canaryAlone() {
 		wait = pool.Never

@@ -15,7 +15,7 @@ var ErrOverShare = errors.New("the client has had its share")
 
 // A Prospect is what a client's request would find here.
 type Prospect struct {
-	Wait, Service             time.Duration
+	Wait, Service, Doubt      time.Duration
 	Standing, Stranded, Grows bool // as in route.Question
 	Admitted                  bool // it may join the queue
 }
@@ -27,6 +27,7 @@ func (p *Pool) ProspectFor(client fair.Client) (o Prospect) {
 	state := p.state()
 	o.Wait, o.Service = p.outlook(state)
 	o.Standing, o.Stranded, o.Grows = p.sizer.Standing(state), p.sizer.Stranded(state), p.sizer.Grows(state)
+	o.Doubt = p.sizer.Doubt(state)
 	q := fair.Queue{Lanes: p.sizer.Shareable(state, p.startable)}
 	if p.ready > 0 && o.Wait < pool.Never && !o.Grows {
 		q.Wait = o.Wait

@@ -133,7 +133,7 @@ func (f *Function) choose(client fair.Client, origin route.Origin, due time.Time
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	choice := f.router.Choose(f.gateway.now(), route.Question{
-		Origin: origin, Budget: time.Until(due), Wait: here.Wait, Service: here.Service,
+		Origin: origin, Budget: time.Until(due), Wait: here.Wait, Service: here.Service, Doubt: here.Doubt,
 		Standing: here.Standing, Stranded: here.Stranded || rerouted && here.Standing, Grows: here.Grows,
 	})
 	if choice.Verdict == route.Forward {
@@ -145,7 +145,7 @@ func (f *Function) choose(client fair.Client, origin route.Origin, due time.Time
 // wouldForward reports whether a new request would go to another node.
 func (f *Function) wouldForward() bool {
 	wait, service := f.pool.Outlook()
-	question := route.Question{Origin: route.Client, Budget: f.spec.Load().Deadline, Wait: wait, Service: service}
+	question := route.Question{Origin: route.Client, Budget: f.spec.Load().Deadline, Wait: wait, Service: service, Doubt: f.pool.Doubt()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.router.Choose(f.gateway.now(), question).Verdict == route.Forward
