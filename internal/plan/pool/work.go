@@ -18,6 +18,8 @@ const (
 	costedRequests = 16
 	// newFor is how long a node's first instance takes to be measured.
 	newFor = 4 * MeasureEvery
+	// slowedByCompany is how many times longer than alone requests take when they first count as waiting for each other.
+	slowedByCompany = 2
 	// fullUse is the share of their cores from which instances are taken to have a queue inside them.
 	fullUse = 0.8
 )
@@ -47,14 +49,15 @@ type work struct {
 	computed, requests float64
 
 	alone, aloneAt time.Duration // what requests take that find their instance empty, and when the last one ended
+	workerPace     time.Duration // between the answers of an instance whose workers are all busy; 0 until that has shown
 	calm           time.Duration // what requests took while there were cores to spare
 	full           bool          // there are none now
 }
 
 // An Ended request is one that an instance has answered.
 type Ended struct {
-	Took  time.Duration
-	Alone bool // the instance had no other when it began
+	Took   time.Duration
+	Behind int // the other requests that the instance had when it began
 	// Of the instance: its lanes, those in use, and how many it worked on at once with the deploy's sample.
 	Lanes, Busy int
 	Concurrency float64
@@ -66,18 +69,27 @@ type Ended struct {
 // compute little need only their lanes, unless company slows them: a server may have fewer workers than lanes.
 func (s *Sizer) Share(now time.Duration, r Ended) time.Duration {
 	w := &s.work
-	if r.Alone {
+	if r.Behind == 0 {
 		weight := min(max(1.0/16, (now-w.aloneAt).Seconds()), 1)
 		w.alone = cmp.Or(w.alone, r.Took)
 		w.alone, w.aloneAt = w.alone+time.Duration(weight*float64(r.Took-w.alone)), now
 	}
 	share := float64(r.Took) / max(r.Concurrency, float64(min(r.Busy, r.Lanes)), 1)
 	if cost := w.cost(); cost > 0 && w.alone > 0 {
-		slowed := float64(s.duration)/float64(w.alone) - 1.5
-		share = min(share, max(cost/w.threads, float64(r.Took)/float64(max(r.Lanes, 1)), slowed*share))
+		w.learnWorkers(r, s.duration)
+		share = min(share, max(cost/w.threads, float64(r.Took)/float64(max(r.Lanes, 1)), float64(w.workerPace)))
 	}
 	w.held, w.ended, w.answered = w.held+time.Duration(share), w.ended+1, w.answered+1
 	return time.Duration(share)
+}
+
+// learnWorkers goes by the requests that should have found every worker busy. If they took no
+// longer for that, the pace falls, and only fuller instances can tell more.
+func (w *work) learnWorkers(r Ended, usual time.Duration) {
+	open := time.Duration(r.Behind + 1)
+	if open*w.workerPace > w.alone || r.Behind > 0 && usual > slowedByCompany*w.alone {
+		w.workerPace += (r.Took/open - w.workerPace) / 16
+	}
 }
 
 // cost is a request's processor time in nanoseconds, or 0 if that is unknown.
@@ -137,7 +149,7 @@ func FirstAnswersWait(open int, silence time.Duration) time.Duration {
 
 // QueuesInside reports whether a free lane may mean a wait. State.Recent and State.Unanswered matter only then.
 func (s *Sizer) QueuesInside(state State) bool {
-	return (s.work.full || s.isNew()) && state.lanes() > 1
+	return (s.work.full || s.work.workerPace > 0 || s.isNew()) && state.lanes() > 1
 }
 
 // isNew says that the instances' first requests have yet to be measured.
@@ -145,13 +157,16 @@ func (s *Sizer) isNew() bool {
 	return s.Allowance.Cores > 0 && s.work.readyFor < newFor && s.work.answered < costedRequests
 }
 
-// waitInside is how long a request would wait for a core after it has got its lane.
+// waitInside is how long a request would wait for a core or a worker after it has got its lane.
 func (s *Sizer) waitInside(state State) time.Duration {
+	longestGuess := s.Deadline / 5 // enough to send a request elsewhere, and too little to have it refused
 	switch w := &s.work; {
 	case !s.QueuesInside(state):
 		return 0
-	case s.isNew(): // only a guess, so it is too short to have a request refused
-		return min(FirstAnswersWait(state.Recent, state.Unanswered), s.Deadline/5)
+	case s.isNew():
+		return min(FirstAnswersWait(state.Recent, state.Unanswered), longestGuess)
+	case !w.full:
+		return min(max(0, time.Duration(state.Recent)*w.workerPace/time.Duration(max(state.Ready, 1))-w.alone), longestGuess)
 	case state.Recent > state.Ready:
 		return max(0, time.Duration(float64(state.Recent)*w.cost()/s.cores(state))-min(w.calm, w.alone))
 	}

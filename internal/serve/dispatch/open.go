@@ -19,14 +19,14 @@ type running struct {
 	request *fair.Request
 	on      *instance
 	since   time.Time
-	alone   bool // its instance had no other then
+	behind  int // the others that its instance had then
 }
 
-func (p *Pool) stopRunning(request *fair.Request) (beganAlone bool) {
+func (p *Pool) stopRunning(request *fair.Request) (behind int) {
 	at := slices.IndexFunc(p.running, func(r running) bool { return r.request == request })
-	beganAlone = p.running[at].alone
+	behind = p.running[at].behind
 	p.running = slices.Delete(p.running, at, at+1)
-	return beganAlone
+	return behind
 }
 
 // olderThan counts the requests that have had a lane of a ready instance for that long.

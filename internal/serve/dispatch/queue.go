@@ -96,7 +96,7 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 	defer p.mu.Unlock()
 	release := p.release
 	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
-	alone := p.stopRunning(joined)
+	behind := p.stopRunning(joined)
 	p.shares.Leave(time.Since(p.born), joined, took)
 	overdue, isOverdue := errors.AsType[*runtime.Overdue](err)
 	switch in.slow = occupied; {
@@ -110,7 +110,7 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 	case err != nil:
 		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
 	default:
-		ended := pool.Ended{Took: took, Alone: alone, Lanes: in.lanes, Busy: in.busy, Concurrency: in.concurrency}
+		ended := pool.Ended{Took: took, Behind: behind, Lanes: in.lanes, Busy: in.busy, Concurrency: in.concurrency}
 		share := p.sizer.Share(time.Since(p.born), ended)
 		if joined.Long {
 			p.sizer.ServedLong(share)

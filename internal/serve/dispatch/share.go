@@ -91,7 +91,7 @@ func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.
 		return nil, nil, ErrOverShare
 	}
 	in.slow = in.slow || r.Long
-	p.running = append(p.running, running{r, in, time.Now(), in.busy == 1})
+	p.running = append(p.running, running{r, in, time.Now(), in.busy - 1})
 	return in, r, nil
 }
 

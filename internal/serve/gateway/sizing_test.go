@@ -30,6 +30,7 @@ type plannedFleet struct {
 	perfectFleet
 	layout
 	clients sync.WaitGroup
+	machine *machine // nil unless the layout has cores
 
 	mu                      sync.Mutex
 	asked, refused, started int
@@ -37,9 +38,12 @@ type plannedFleet struct {
 
 // A layout describes a plannedFleet.
 type layout struct {
-	rights          []int // of each node
-	siteEach        bool  // or else all are in one site
-	pairs           bool  // every two nodes share a site
+	cores           float64       // if set, all nodes share so many
+	computes        time.Duration // each request then needs one for so long, beside its wait
+	workers         int           // if set, each instance then runs only so many requests at once
+	rights          []int         // of each node
+	siteEach        bool          // or else all are in one site
+	pairs           bool          // every two nodes share a site
 	lanes, min      int
 	deadline, start time.Duration
 	cold            bool
@@ -58,6 +62,9 @@ func (s sleeper) Start(ctx context.Context, spec runtime.CloneSpec) (runtime.Ins
 
 func (s sleeper) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
 	s.fleet.add(&s.fleet.started)
+	if m := s.fleet.machine; m != nil {
+		return m.start(ctx, spec, s.fleet.layout)
+	}
 	select {
 	case <-time.After(s.fleet.start):
 	case <-ctx.Done():
@@ -110,6 +117,9 @@ func (p *plannedFleet) take() (asked, refused, started int) {
 func newPlannedFleet(t *testing.T, img *image.Image, l layout) *plannedFleet {
 	const room = 16
 	p := &plannedFleet{perfectFleet: perfectFleet{gateways: map[string]*Gateway{}}, layout: l}
+	if l.cores > 0 {
+		p.machine = &machine{cores: l.cores, clocks: map[int]time.Duration{}}
+	}
 	spec := manifest.NewCloned("f")
 	spec.Concurrency, spec.Deadline = l.lanes, cmp.Or(l.deadline, time.Second)
 	fn := &plan.Function{Name: "f", Snapshot: "v1", Min: l.min, Idle: spec.Idle}
@@ -140,10 +150,13 @@ func newPlannedFleet(t *testing.T, img *image.Image, l layout) *plannedFleet {
 		agents[name] = agent.New(name, fleet, plan.Default{}, rand.New(rand.NewPCG(1, uint64(rank))))
 		agents[name].SetFunctions([]*plan.Function{fn})
 	}
+	if p.machine != nil {
+		go p.machine.run(t.Context(), p.functions)
+	}
 	go func() {
 		for began := time.Now(); t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
 			for _, f := range p.functions {
-				f.planOnce(time.Since(began), agents, room)
+				f.planOnce(time.Since(began), agents, room, p.machine)
 			}
 		}
 	}()
@@ -154,7 +167,7 @@ func newPlannedFleet(t *testing.T, img *image.Image, l layout) *plannedFleet {
 }
 
 // planOnce does what a node's loop would.
-func (f *Function) planOnce(now time.Duration, agents map[string]*agent.Agent, room int) {
+func (f *Function) planOnce(now time.Duration, agents map[string]*agent.Agent, room int, m *machine) {
 	a := agents[f.gateway.node]
 	if a.Stir(now); now >= a.Due() {
 		a.Tick(now, func() plan.Observation {
@@ -162,6 +175,9 @@ func (f *Function) planOnce(now time.Duration, agents map[string]*agent.Agent, r
 			local.Function, local.Snapshot, local.Copy = "f", "v1", plan.Whole
 			local.Entered, local.FromOtherSites = f.Counters().Entered, f.Counters().FromOtherSites
 			idle := &heat.Report{Room: room, FreeRoom: room - local.Live, Cores: 4, IdleCPU: 1}
+			if m != nil {
+				idle.Cores, idle.IdleCPU, idle.Neighbours = m.cores, m.idleShare(), len(agents)-1
+			}
 			return plan.Observation{Functions: []plan.Local{local}, Heat: idle}
 		})
 	}
@@ -171,6 +187,7 @@ func (f *Function) planOnce(now time.Duration, agents map[string]*agent.Agent, r
 	}
 	for _, order := range actions.Orders {
 		f.pool.SetKeep(a.Keep(now, "f"))
+		f.pool.SetAllowance(order.Allowance)
 		f.pool.SetTarget(order.Instances)
 		f.SetRoutes(order.Routes)
 	}
