@@ -172,7 +172,7 @@ func (v *visit) run() {
 func (v *visit) replied(r result, quote time.Duration) {
 	v.call.calls.remove(v)
 	v.here.router.Replied(v.here.now, v.call.other.node.name, quote)
-	if r.refusal() {
+	if r.refusal() && !route.OutOfTime(v.due-v.here.now, v.here.Scenario.Deadline, quote) {
 		v.here.router.Refused(v.here.now, v.call.other.node.name)
 		if route.Misrouted(v.origin, quote) || v.origin == route.Client && v.here.router.HasSpare() {
 			v.tries--

@@ -205,6 +205,12 @@ const ReplyMargin = 750 * time.Millisecond
 // from going round meanwhile.
 func Misrouted(origin Origin, wait time.Duration) bool { return origin == Client && wait >= pool.Never }
 
+// OutOfTime reports whether a request was refused only because it had used up most of its
+// deadline. A new one would have been taken, so the refusal must not narrow the window.
+func OutOfTime(budget, deadline, wait time.Duration) bool {
+	return budget < deadline/2 && wait > budget/4 && wait < deadline/4
+}
+
 // StartBy is how much of its budget a request may spend in a queue. The rest is
 // for running it, and for the way back to the client.
 // One that cannot end in time whenever it starts may as well wait.

@@ -77,7 +77,7 @@ func (n *surveyed) furtherCores(sitesMean float64) float64 {
 	}
 	idle := n.Heat.Cores * n.Heat.IdleCPU
 	claim := tuning.ClaimedCores * n.Heat.Cores / float64((1+n.Heat.Neighbours)*functions)
-	return max(idle*used/max(n.Heat.Cores-idle, used, 1e-9), claim-used)
+	return max(idle*used/max(n.Heat.Cores-idle, used, 1e-9), claim-used, 1e-3) // 0 would mean unknown
 }
 
 // coresAllow is the most instances that add answers on the nodes that qualify. It is one at least.

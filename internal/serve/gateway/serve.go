@@ -39,7 +39,8 @@ func (f *Function) place(ctx context.Context, dst, request []byte, origin route.
 		switch choice, admitted := f.choose(client, origin, due, rerouted); {
 		case choice.Verdict == route.Forward:
 			reply := f.forward(ctx, choice, request, due, repeatable)
-			if reply.problem == overloaded && (route.Misrouted(origin, reply.wait) || origin == route.Client && f.hasSpare()) {
+			narrowed := reply.problem == overloaded && !route.OutOfTime(time.Until(due), f.spec.Load().Deadline, reply.wait)
+			if narrowed && (route.Misrouted(origin, reply.wait) || origin == route.Client && f.hasSpare()) {
 				tries--
 			}
 			answer, trouble = reply.answer, reply.problem
@@ -171,7 +172,7 @@ func (f *Function) forward(ctx context.Context, to route.Choice, request []byte,
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.router.Replied(f.gateway.now(), to.Node, reply.wait)
-	if reply.problem == overloaded {
+	if reply.problem == overloaded && !route.OutOfTime(time.Until(due), spec.Deadline, reply.wait) {
 		f.router.Refused(f.gateway.now(), to.Node)
 	}
 	return reply
