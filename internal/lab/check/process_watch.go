@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/sys/cores"
 )
 
 // In the memory map of an instance, imageMark precedes the snapshot's id. Only the
@@ -104,7 +106,7 @@ func (w *processWatch) discover() {
 // a map is dear and takes the process's own lock, so it is skipped for one that
 // has not run since the last time.
 func (w *processWatch) classify(m *member, began time.Time) {
-	cpu, err := cpuTime(m.PID)
+	cpu, err := cores.ProcessTime(m.PID)
 	if err == nil && cpu == m.cpu {
 		m.After = began
 		return
@@ -194,14 +196,6 @@ func (w *processWatch) finish(h *History) {
 	if w.err != nil {
 		h.Unchecked = append(h.Unchecked, "some instance processes: "+w.err.Error())
 	}
-}
-
-// cpuTime reads the clock that clock_getcpuclockid(3) would name.
-func cpuTime(pid int) (time.Duration, error) {
-	const schedulerClock = 2
-	var ts unix.Timespec
-	err := unix.ClockGettime(^int32(pid)<<3|schedulerClock, &ts)
-	return time.Duration(ts.Nano()), err
 }
 
 // readMap returns a process's memory map, or nothing if it has none of its own.

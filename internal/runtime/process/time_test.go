@@ -108,3 +108,26 @@ func TestCloneWaitsForItsTimersCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestCloneWaitsForWorkThatPassesBetweenItsThreads(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, `import queue, threading
+boxes, done = [queue.SimpleQueue() for _ in range(40)], []
+def relay(n):
+    while left := boxes[n].get():
+        boxes[n - 1].put(left - 1)
+    done.append(True)
+for n in range(len(boxes)):
+    threading.Thread(target=relay, args=[n], daemon=True).start()
+def begin():
+    while os.path.exists(os.environ["FORKTREE_WARMUP"]):
+        libc.poll(None, 0, 3_600_000) # a restore interrupts it
+    boxes[0].put(5000)
+threading.Thread(target=begin, daemon=True).start()`)
+	img := s.whole()
+	for range 10 {
+		in := s.clone(img)
+		expect(t, in, `answer = done`, "[True]")
+		in.Kill()
+	}
+}
