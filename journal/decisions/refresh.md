@@ -1,5 +1,7 @@
 # Changing prices without moving the heap
 
+The edits described here have since become [deltas, for every kind of release](patches.md).
+
 Test bed: one 32-core VM, shared with other work; four nodes in two sites.
 
 The aim: changing 1% of the prices moves at most a tenth of the image to a node that holds the old one.
