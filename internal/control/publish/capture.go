@@ -16,6 +16,7 @@ import (
 type captured struct {
 	snapshot snapshot.Manifest
 	patch    *catalog.Patch // nil if there is nothing to say
+	finish   func()         // completes the patch; it may be nil
 }
 
 // start makes a snapshot from a fresh start, and records that start in fn.
@@ -87,13 +88,13 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 		return m.Marshal()
 	}
 	adopt(&saved.Snapshot)
-	patch := &catalog.Patch{Manifest: adopt(saved.Forward), Back: adopt(saved.Back), List: adopt(saved.List)}
+	patch := &catalog.Patch{Manifest: adopt(saved.Forward), List: adopt(saved.List)}
 	if len(former.Stored) > 0 {
 		patch.Base, patch.Maker = former.Manifest.ID(), p.config.Name
 	} else if saved.List == nil {
-		patch = nil
+		return captured{snapshot: saved.Snapshot}, nil
 	}
-	return captured{saved.Snapshot, patch}, nil
+	return captured{saved.Snapshot, patch, func() { patch.Back = adopt(saved.Back()) }}, nil
 }
 
 // formerOf describes the snapshot that a rollout succeeds. It is zero for a new function.

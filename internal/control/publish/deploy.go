@@ -60,19 +60,20 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	rollout.Patch = c.patch
-	return p.release(ctx, fn, c.snapshot, rollout, progress)
+	return p.release(ctx, fn, c, rollout, progress)
 }
 
 // release publishes a snapshot that has its first stored copy.
-func (p *Publisher) release(ctx context.Context, fn manifest.Function, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+func (p *Publisher) release(ctx context.Context, fn manifest.Function, c captured, rollout catalog.Rollout, progress Progress) (
+	catalog.Function, error) {
+	m := c.snapshot
 	p.config.Step(StepSaved)
 
 	// A fence means that one of the two nodes has collected something
 	// meanwhile. It was almost surely something else, so asking again is cheap.
-	published, err := p.publish(ctx, fn, m, rollout, progress)
+	published, err := p.publish(ctx, fn, c, rollout, progress)
 	for retries := 3; errors.Is(err, catalog.ErrFenced) && retries > 0; retries-- {
-		published, err = p.publish(ctx, fn, m, rollout, progress)
+		published, err = p.publish(ctx, fn, c, rollout, progress)
 	}
 	if err != nil {
 		return catalog.Function{}, err
@@ -88,8 +89,10 @@ func (p *Publisher) release(ctx context.Context, fn manifest.Function, m snapsho
 
 // publish gets both copies promised, and commits unless either node has raised
 // a fence since just before.
-func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
-	rollout.Domain = p.config.Domain
+func (p *Publisher) publish(ctx context.Context, fn manifest.Function, c captured, rollout catalog.Rollout, progress Progress) (
+	catalog.Function, error) {
+	m := c.snapshot
+	rollout.Domain, rollout.Patch = p.config.Domain, c.patch
 	since, err := p.now(ctx)
 	if err != nil {
 		return catalog.Function{}, err
@@ -102,6 +105,9 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapsho
 		return catalog.Function{}, fmt.Errorf("nothing was published, because %w", err)
 	}
 	p.config.Step(StepReplicated)
+	if c.finish != nil {
+		c.finish()
+	}
 
 	progress("publishing", 0, 0)
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)

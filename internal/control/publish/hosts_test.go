@@ -14,7 +14,7 @@ func TestNameUnderTheDomainBelongsToOneFunction(t *testing.T) {
 	m.deploy(t)
 	blog := manifest.NewCloned("blog")
 	blog.Hosts = []string{"tickets.fn.test"}
-	_, err := m.publish(t.Context(), blog, m.save(t), catalog.Rollout{}, quiet)
+	_, err := m.publish(t.Context(), blog, captured{snapshot: m.save(t)}, catalog.Rollout{}, quiet)
 	must(t, err)
 	must(t, m.config.Catalog.View().CheckDomain(blog, "fn.test"))
 
@@ -24,7 +24,8 @@ func TestNameUnderTheDomainBelongsToOneFunction(t *testing.T) {
 			t.Errorf("the deploy of %s ended with %v", rival.Name, err)
 		}
 		// So it does if it began before the other had the name.
-		if _, err := m.publish(t.Context(), rival, m.save(t), catalog.Rollout{}, quiet); err == nil || !strings.Contains(err.Error(), "belongs to the function "+owner) {
+		_, err := m.publish(t.Context(), rival, captured{snapshot: m.save(t)}, catalog.Rollout{}, quiet)
+		if err == nil || !strings.Contains(err.Error(), "belongs to the function "+owner) {
 			t.Errorf("the publishing of %s ended with %v", rival.Name, err)
 		}
 	}

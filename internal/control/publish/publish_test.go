@@ -104,7 +104,7 @@ func (m *member) save(t *testing.T) snapshot.Manifest {
 }
 
 func (m *member) publishSaved(t *testing.T, saved snapshot.Manifest) (catalog.Function, error) {
-	return m.publish(t.Context(), manifest.NewCloned("shop"), saved, catalog.Rollout{}, func(string, int64, int64) {})
+	return m.publish(t.Context(), manifest.NewCloned("shop"), captured{snapshot: saved}, catalog.Rollout{}, noProgress)
 }
 
 func (m *member) deploy(t *testing.T) catalog.Function {

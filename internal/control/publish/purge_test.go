@@ -21,7 +21,8 @@ func TestDeleteRemovesThePatchOfARevisionThatIsNoLongerKept(t *testing.T) {
 		return saved.Snapshot, *saved.List
 	}
 	next, patch := saveWithList()
-	_, err := m.publish(t.Context(), manifest.NewCloned("shop"), next, catalog.Rollout{Patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}, ignoreProgress)
+	c := captured{snapshot: next, patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}
+	_, err := m.publish(t.Context(), manifest.NewCloned("shop"), c, catalog.Rollout{}, ignoreProgress)
 	must(t, err)
 	for range catalog.SparesKept + 1 {
 		m.deploy(t)

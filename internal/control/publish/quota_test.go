@@ -20,7 +20,7 @@ func ignoreProgress(string, int64, int64) {}
 
 // commit publishes a revision, and does not wait for its quota.
 func (m *member) commit(t *testing.T, quota int, rollout catalog.Rollout) {
-	_, err := m.publish(t.Context(), shopWithQuota(quota), m.save(t), rollout, ignoreProgress)
+	_, err := m.publish(t.Context(), shopWithQuota(quota), captured{snapshot: m.save(t)}, rollout, ignoreProgress)
 	must(t, err)
 }
 
@@ -61,7 +61,7 @@ func TestOvertakenDeploySucceedsOnlyIfItsQuotaHolds(t *testing.T) {
 			defer giveUp()
 			var once sync.Once
 			saved := m.save(t)
-			published, err := m.release(ctx, shopWithQuota(3), saved, catalog.Rollout{}, func(step string, _, _ int64) {
+			published, err := m.release(ctx, shopWithQuota(3), captured{snapshot: saved}, catalog.Rollout{}, func(step string, _, _ int64) {
 				if strings.HasPrefix(step, "lowering the quota") {
 					once.Do(func() {
 						c.overtake(t, m)

@@ -99,8 +99,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	rollout.Patch = c.patch
-	return p.release(ctx, r.Spec, c.snapshot, rollout, progress)
+	return p.release(ctx, r.Spec, c, rollout, progress)
 }
 
 // runHook publishes what the refresh hook makes of a revision.
@@ -120,8 +119,7 @@ func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byt
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	rollout.Patch = c.patch
-	return p.release(ctx, r.Spec, c.snapshot, rollout, progress)
+	return p.release(ctx, r.Spec, c, rollout, progress)
 }
 
 // load returns a revision's image, whole and pinned.

@@ -40,7 +40,7 @@ func TestOnlyARevisionFromBeforeTheContractBecomesReplicasWhenItsRefreshIsRefuse
 		m.config.Runtime = unclonable{}
 		fn := manifest.NewCloned("shop")
 		fn.Runtime, fn.Command, fn.Port, fn.Ready, fn.Clone.Mode = manifest.RuntimeProcess, []string{"server"}, 8080, "/", mode
-		_, err := m.publish(t.Context(), fn, m.save(t), catalog.Rollout{}, noProgress)
+		_, err := m.publish(t.Context(), fn, captured{snapshot: m.save(t)}, catalog.Rollout{}, noProgress)
 		must(t, err)
 
 		var said strings.Builder

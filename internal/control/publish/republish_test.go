@@ -67,7 +67,7 @@ func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
 	fn := manifest.NewCloned("shop")
 	fn.Runtime, fn.Command, fn.Port, fn.Ready = manifest.RuntimeProcess, []string{"server"}, 8080, "/"
 	fn.WarmupTimeout, fn.Holds = 100*time.Millisecond, &manifest.HeldSecrets{Node: "a1", SetAt: map[string]time.Time{"db": {}}}
-	_, err := first.publish(t.Context(), fn, first.save(t), catalog.Rollout{}, func(string, int64, int64) {})
+	_, err := first.publish(t.Context(), fn, captured{snapshot: first.save(t)}, catalog.Rollout{}, noProgress)
 	must(t, err)
 
 	var asked atomic.Bool
@@ -89,7 +89,7 @@ func TestNodeThatCannotRunASnapshotIsTheLastToRenewIt(t *testing.T) {
 	fn := manifest.NewCloned("shop")
 	fn.WarmupTimeout, fn.Clone.MaxAge = time.Second, time.Hour
 	fn.Start = manifest.Start{At: time.Now().Add(-45 * time.Minute), Node: "a1"}
-	_, err := upgraded.publish(t.Context(), fn, upgraded.save(t), catalog.Rollout{}, ignoreProgress)
+	_, err := upgraded.publish(t.Context(), fn, captured{snapshot: upgraded.save(t)}, catalog.Rollout{}, ignoreProgress)
 	must(t, err)
 
 	var upgradedAsked atomic.Bool

@@ -2,11 +2,8 @@ package depot
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/sys/cores"
@@ -24,9 +21,12 @@ type Former struct {
 
 // Saved lists the stored copies that SaveAfter has made. A patch that it has not made is nil.
 type Saved struct {
-	Snapshot      snapshot.Manifest
-	Forward, Back *snapshot.Manifest // from the former snapshot, and to it
-	List          *snapshot.Manifest // for a snapshot with layers, which those of other functions may share
+	Snapshot snapshot.Manifest
+	Forward  *snapshot.Manifest // from the former snapshot
+	List     *snapshot.Manifest // for a snapshot with layers, which those of other functions may share
+
+	// Back waits for the patch to the former snapshot, which is made while the caller goes on.
+	Back func() *snapshot.Manifest
 }
 
 // Save seals a warm function into a snapshot, and returns once its stored copy
@@ -40,65 +40,69 @@ func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress f
 // cannot be made is no error. A node that stores the forward one will Replicate with it, if it can.
 func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.Contents, progress func(done, total int64)) (Saved, error) {
 	defer cores.Hold()()
-	g, ctx := errgroup.WithContext(ctx)
-	seal := sync.OnceValues(func() (*snapshot.Sealed, error) { return snapshot.Seal(ctx, contents) })
-	claimed := make(chan struct{}) // the snapshot has its space, so no patch can take that
-	var saved Saved
-	g.Go(func() error {
-		sealed, err := seal()
-		if err != nil {
-			return err
+	s := &saving{Depot: d, seal: sync.OnceValues(func() (*snapshot.Sealed, error) { return snapshot.Seal(ctx, contents) })}
+	s.claimed, s.failed = make(chan struct{}), make(chan struct{})
+	// Each gives its patch, or is closed without one.
+	forward, back := make(chan *snapshot.Manifest, 1), make(chan *snapshot.Manifest, 1)
+	go func() {
+		defer cores.Hold()()
+		defer close(back)
+		defer close(forward)
+		if former.Manifest.Runtime == contents.Runtime && former.Manifest.Chunks() > 0 {
+			s.warn(ctx, s.saveDiffs(ctx, former, forward, back))
 		}
-		saved.Snapshot = sealed.Manifest()
-		return d.writeSealed(ctx, sealed, sync.OnceFunc(func() { close(claimed) }), progress)
-	})
-	savePatch := func(patch snapshot.Contents) (*snapshot.Manifest, error) {
-		select {
-		case <-claimed:
-		case <-ctx.Done():
-		}
-		m, err := d.Save(ctx, patch, nil)
-		if err != nil {
-			return nil, err
-		}
-		return &m, nil
+	}()
+	sealed, err := s.seal()
+	if err == nil {
+		err = d.writeSealed(ctx, sealed, sync.OnceFunc(func() { close(s.claimed) }), progress)
 	}
-	var listErr, diffErr error
-	if len(contents.Layers) > 0 {
-		g.Go(func() error {
-			sealed, err := seal()
-			if err == nil {
-				saved.List, listErr = savePatch(sealed.List())
-			}
-			return err
-		})
-	}
-	if former.Manifest.Runtime == contents.Runtime && former.Manifest.Chunks() > 0 {
-		diffErr = d.withDiff(ctx, former, seal, func(diff *snapshot.Diff) (err error) {
-			if saved.Forward, err = savePatch(diff.Forward()); err != nil || !former.Kept {
-				return err
-			}
-			back, err := diff.Back(ctx)
-			if err == nil {
-				saved.Back, err = savePatch(back)
-			}
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
+	if err != nil {
+		close(s.failed)
+		<-back // until then the contents may be read
 		return Saved{}, err
 	}
-	if err := errors.Join(listErr, diffErr); err != nil {
-		d.config.Log.Warn("a patch could not be made, so more will travel", "snapshot", saved.Snapshot.ID().Short(), "err", err)
+	saved := Saved{Snapshot: sealed.Manifest(), Back: sync.OnceValue(func() *snapshot.Manifest { return <-back })}
+	if len(contents.Layers) > 0 {
+		saved.List = s.savePatch(ctx, sealed.List())
 	}
+	saved.Forward = <-forward
 	return saved, nil
 }
 
-// withDiff calls use if the former snapshot has enough in common with the one that seal returns.
-func (d *Depot) withDiff(ctx context.Context, former Former, seal func() (*snapshot.Sealed, error), use func(*snapshot.Diff) error) error {
+// A saving is one call of SaveAfter.
+type saving struct {
+	*Depot
+	seal func() (*snapshot.Sealed, error)
+	// One is closed once the snapshot has its space on the disk, or cannot be stored. No patch is written before.
+	claimed, failed chan struct{}
+}
+
+func (s *saving) warn(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.config.Log.Warn("a patch could not be made, so more of a snapshot will travel", "err", err)
+	}
+}
+
+// savePatch returns nil if it fails.
+func (s *saving) savePatch(ctx context.Context, patch snapshot.Contents) *snapshot.Manifest {
+	select {
+	case <-s.claimed:
+	case <-s.failed:
+		return nil
+	}
+	m, err := s.Save(ctx, patch, nil)
+	if err != nil {
+		s.warn(ctx, err)
+		return nil
+	}
+	return &m
+}
+
+// saveDiffs stores patches if the two snapshots have enough in common. The one back needs none of the new contents.
+func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back chan<- *snapshot.Manifest) error {
 	patient, cancel := context.WithTimeout(ctx, basePatience)
 	defer cancel()
-	unpacked, release, err := d.borrow(patient, former.Manifest, former.Stored)
+	unpacked, release, err := s.borrow(patient, former.Manifest, former.Stored)
 	if err != nil {
 		return err
 	}
@@ -107,7 +111,7 @@ func (d *Depot) withDiff(ctx context.Context, former Former, seal func() (*snaps
 	if err != nil {
 		return err
 	}
-	sealed, err := seal()
+	sealed, err := s.seal()
 	if err != nil || sealed.Manifest().ID() == former.Manifest.ID() {
 		return err
 	}
@@ -115,7 +119,15 @@ func (d *Depot) withDiff(ctx context.Context, former Former, seal func() (*snaps
 	if diff == nil {
 		return err
 	}
-	return use(diff)
+	forward <- s.savePatch(ctx, diff.Forward())
+	if !former.Kept {
+		return nil
+	}
+	patch, err := diff.Back(ctx)
+	if err == nil {
+		back <- s.savePatch(ctx, patch)
+	}
+	return err
 }
 
 // writeSealed calls claimed once the copy needs no more space.

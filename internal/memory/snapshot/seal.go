@@ -202,12 +202,11 @@ func sizeOf(r *io.SectionReader) int64 {
 
 // inParallel calls do for 0 to n-1, and stops at the first error.
 func inParallel(ctx context.Context, n int, do func(i int) error) error {
-	// More workers than this gain little, and take cores from a serving node.
-	const maxWorkers = 8
+	const fewWorkers = 8 // a larger machine gives half of its processors, and keeps the rest for requests
 	g, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
 	processors := runtime.GOMAXPROCS(0)
-	for range min(n, maxWorkers, processors) {
+	for range min(n, max(fewWorkers, processors/2), processors) {
 		g.Go(func() error {
 			for ctx.Err() == nil {
 				i := int(next.Add(1) - 1)
@@ -217,9 +216,7 @@ func inParallel(ctx context.Context, n int, do func(i int) error) error {
 				if err := do(i); err != nil {
 					return err
 				}
-				if processors <= 2*maxWorkers { // with another such job there is none left for requests
-					runtime.Gosched()
-				}
+				runtime.Gosched() // two such jobs may have every processor
 			}
 			return ctx.Err()
 		})
