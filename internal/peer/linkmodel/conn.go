@@ -101,7 +101,17 @@ func (c *conn) delayEnd(err error) error {
 	}
 }
 
-func (c *conn) Write(p []byte) (int, error) {
+func (c *conn) Write(p []byte) (int, error) { return c.write(p, block{}) }
+
+// WriteAndRecycle is Write for a buffer that the caller gives up, and saves copying it. The
+// buffer is put in the pool, empty, once it is delivered. It may overfill the send buffer.
+func (c *conn) WriteAndRecycle(p *[]byte, pool *sync.Pool) error {
+	_, err := c.write(*p, block{p, pool})
+	return err
+}
+
+// write takes the block that holds p, or a zero one if p must be copied.
+func (c *conn) write(p []byte, given block) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.mu.Lock()
@@ -113,7 +123,7 @@ func (c *conn) Write(p []byte) (int, error) {
 		if o := &c.out; o.broken != nil && now() >= o.brokenKnown && !c.model.cut(c.peer, c.self) {
 			return written, o.broken
 		}
-		n := c.accept(p[written:])
+		n := c.accept(p[written:], given)
 		if !c.dialled {
 			c.lazy.carried(n)
 		}

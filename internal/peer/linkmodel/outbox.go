@@ -76,14 +76,19 @@ func (o *outbox) wireFull() bool {
 }
 
 // accept takes as much of p as the send buffer has room for. c.mu is held.
-func (c *conn) accept(p []byte) int {
+func (c *conn) accept(p []byte, given block) int {
 	o, at := &c.out, now()
 	c.transmit(at)
 	n := int(min(int64(len(p)), max(0, o.sendBuffer()-o.unsent())))
 	if o.unsent() == 0 {
 		o.unsentSince = at
 	}
-	o.data.append(p[:n])
+	if n > 0 && given.bytes != nil {
+		n = len(p)
+		o.data.adopt(given)
+	} else {
+		o.data.append(p[:n])
+	}
 	c.transmit(at)
 	c.schedule(at)
 	return n

@@ -103,13 +103,22 @@ func (b *Batch) Flush() (err error) {
 	if b.held == nil {
 		return nil
 	}
-	if b.Len() > 0 {
-		_, err = b.to.Write(*b.held)
-	}
-	*b.held = (*b.held)[:0]
-	batchBuffers.Put(b.held)
+	held := b.held
 	b.held = nil
+	if to, ok := b.to.(recycler); ok && len(*held) >= batchBytes/2 {
+		return to.WriteAndRecycle(held, &batchBuffers)
+	}
+	if len(*held) > 0 {
+		_, err = b.to.Write(*held)
+	}
+	*held = (*held)[:0]
+	batchBuffers.Put(held)
 	return err
+}
+
+// A recycler is a modelled link, which holds bytes until they are due and would otherwise copy them.
+type recycler interface {
+	WriteAndRecycle(*[]byte, *sync.Pool) error
 }
 
 type recordReader struct {
