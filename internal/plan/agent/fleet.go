@@ -53,6 +53,9 @@ func (l *lead) hearReport(now time.Duration, from sender, site string, report *p
 	if p.Report != nil && !slices.Equal(p.Report.Unreachable, report.Unreachable) {
 		l.remeasure = now
 	}
+	if l.meetsHold(p, report, now) {
+		l.hurry(now)
+	}
 	p.Report, p.heardAt, p.via = report, now, from.via
 	if len(report.RoundTrips) > 0 {
 		if len(report.RoundTrips) > len(p.RoundTrips) {
@@ -61,6 +64,30 @@ func (l *lead) hearReport(now time.Duration, from sender, site string, report *p
 		p.RoundTrips = report.RoundTrips
 	}
 	l.within(now, report.Next)
+}
+
+// meetsHold reports whether a planner's next report brings some function up to its scale request.
+func (l *lead) meetsHold(p *plannerState, next *plan.SiteReport, now time.Duration) bool {
+	return slices.ContainsFunc(next.Functions, func(sum plan.SiteSummary) bool {
+		gained := sum.Ready - p.ready(sum.Function)
+		if gained <= 0 {
+			return false
+		}
+		short := l.holds.Current(now, sum.Function).Instances
+		for _, other := range l.planners {
+			short -= other.ready(sum.Function)
+		}
+		return short > 0 && gained >= short
+	})
+}
+
+func (p *plannerState) ready(function string) int {
+	for i := 0; p.Report != nil && i < len(p.Report.Functions); i++ {
+		if sum := &p.Report.Functions[i]; sum.Function == function {
+			return sum.Ready
+		}
+	}
+	return 0
 }
 
 // step reports whether any planner is left.

@@ -104,7 +104,7 @@ func (p *Planner) Step(in Input) Output {
 }
 
 // HearReport takes two successive reports of a node. The second is pressing if the
-// node has gained an image, or refused one.
+// node has gained an image, or refused one, or has started its part of a floor.
 func (p *Planner) HearReport(now time.Duration, before, after *plan.Report) (pressing bool) {
 	for i := range min(len(before.Functions), len(after.Functions)) {
 		was, is := &before.Functions[i], &after.Functions[i]
@@ -112,6 +112,7 @@ func (p *Planner) HearReport(now time.Duration, before, after *plan.Report) (pre
 			p.state(is.Function).rightsCameAt = now
 		}
 		pressing = pressing || was.Capacity == 0 && is.Capacity > 0 || was.Slow && !is.Slow || was.Refusal == "" && is.Refusal != ""
+		pressing = pressing || is.Ready > was.Ready && is.Ready >= is.Live && p.state(is.Function).plan.Outlook.Floor > 0
 	}
 	return pressing
 }
