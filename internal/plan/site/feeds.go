@@ -70,7 +70,8 @@ func (s *survey) formGroups(joiners []joiner, sources []*surveyed) {
 	for _, g := range s.groups[older:] {
 		if g.lineages = make([][]string, len(grown)); len(sources) == 0 && len(named) == 1 {
 			g.imports = make([][]string, len(grown))
-			g.importStreams = int(s.job.Typical.Link * s.importRoundTrip().Seconds() / tuning.ImportStreamBytes)
+			pathHolds := s.job.Typical.Link * s.importRoundTrip().Seconds()
+			g.importStreams = min(int(pathHolds/tuning.ImportStreamBytes), int(s.job.Bytes/tuning.LeastStreamBytes))
 		}
 		for stripe := range grown {
 			for _, name := range grown.Lineage(stripe, g.members[0].name) {

@@ -83,6 +83,9 @@ const (
 	// An import has a connection for each ImportStreamBytes that its path holds, and at most NodeImportStreams
 	// to one node. Without those beyond two for each stripe, burst-16 was ready after 0.83 s for 0.78.
 	ImportStreamBytes, NodeImportStreams = 128 << 10, 16
+	// LeastStreamBytes is what each of those must have to carry. With less, much of the image would be
+	// asked for in the first windows, before the peers had heard each other's claims.
+	LeastStreamBytes = 8 << 20
 	// Few is the length of the lists of nodes that a site offers the lead.
 	Few = 4
 
