@@ -105,6 +105,9 @@ func (img *image) renewForecast() {
 	}
 	if img.fromDisk {
 		a.Fault = workset.DiskFault
+	} else if img.steering != nil {
+		parent := n.named[img.steering.LazyParent()]
+		a.Far = parent != nil && parent.site != n.site
 	}
 	last := img.forecast
 	img.forecast = workset.Predict(a, n.Scenario.Deadline, last)

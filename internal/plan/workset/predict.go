@@ -20,6 +20,11 @@ const (
 	// leastLead is how long before the whole image lazy clones must be able to serve. Otherwise
 	// they would take more from the copy, in CPU and in faults, than they served.
 	leastLead = 200 * time.Millisecond
+	// In that time each must be able to give leastAnswers, however long the deadline is.
+	leastAnswers = 4
+	// With a far parent, and no working set that comes well ahead, clones start and serve only once
+	// no more than these shares of the image are missing.
+	farStarting, farServing = 0.1, 0.02
 )
 
 const (
@@ -40,6 +45,7 @@ type Arrival struct {
 	Elapsed                                time.Duration // since the copy began
 
 	Fault time.Duration // what one takes; 0 if unknown
+	Far   bool          // faults go to another site
 	Eager bool          // clones are to start and be ready however slow they are
 }
 
@@ -50,6 +56,8 @@ type Forecast struct {
 	// Stall is how long a request is expected to wait for pages, and is above 0. It is
 	// pool.Never for clones that are started ahead, and are not to be ready yet.
 	Stall time.Duration
+
+	ending bool // they start only because the image is about to be whole
 }
 
 // Predict is asked again and again while the image arrives, and is given its last answer.
@@ -70,11 +78,18 @@ func Predict(a Arrival, deadline time.Duration, last Forecast) Forecast {
 
 	now := inTime(misses, fault, deadline)
 	soon := (last.Start || timeFor(a.SetMissing) <= startAhead) && inTime(whenSetIsHere, fault, deadline)
-	pays := last.Start || timeFor(restMissing) >= leastLead || now && timeFor(a.Missing) >= leastLead
+	stall, left := time.Duration(misses*float64(fault)), timeFor(a.Missing)
+	// Each peer makes the same faults for itself, and to a far parent they all cross the site's link.
+	cheap := func(mostMissing float64) bool { return !a.Far || share(a.Missing, a.Chunks) <= mostMissing }
+	setLeads := timeFor(restMissing) >= leastLead
+	slowEnd := now && left >= max(leastLead, leastAnswers*stall) && cheap(farServing)
 	// Clones that could not serve sooner are still started ahead of the end, to be ready then.
-	ending := a.Elapsed >= leastLead && (last.Start && a.Missing < a.Chunks/3 || timeFor(a.Missing) <= startAhead)
-	f := Forecast{Start: a.Eager || ending || pays && (now || soon), Stall: leastStall + time.Duration(misses*float64(fault))}
-	f.InTime = f.Start && now
+	ending := last.ending || a.Elapsed >= leastLead && left <= startAhead && cheap(farStarting)
+
+	f := Forecast{Stall: leastStall + stall}
+	pays := a.Eager || (last.Start && !last.ending || setLeads || slowEnd) && (now || soon)
+	f.Start, f.ending = pays || ending, ending && !pays
+	f.InTime = now && (pays || ending && cheap(farServing))
 	if !f.InTime && !a.Eager {
 		f.Stall = pool.Never
 	}

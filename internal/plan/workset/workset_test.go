@@ -86,8 +86,15 @@ func TestForecasts(t *testing.T) {
 			Elapsed: time.Duration(chunks-missing) * perChunk, Fault: fault,
 		}
 	}
+	far := func(a Arrival) Arrival {
+		a.Far = true
+		return a
+	}
 	eager := arrival(1000, 8000, 0, 20*ms)
 	eager.Eager = true
+	if f := Predict(everywhere(chunks/3, ms/4, 30*ms), 10*time.Second, Forecast{}); f.Start {
+		t.Errorf("clones start whose first answer would take %v, and so come after the image", f.Stall)
+	}
 	const wait, ahead, serve, slowly = "wait", "start ahead", "serve", "serve slowly"
 	for name, c := range map[string]struct {
 		Arrival
@@ -107,6 +114,10 @@ func TestForecasts(t *testing.T) {
 		"all is read, and half has come":             {Arrival: everywhere(chunks/2, ms/4, 3*ms), want: wait},
 		"all is read, and a slow copy lacks a sixth": {Arrival: everywhere(chunks/6, ms/4, 3*ms), want: serve},
 		"all is read, and a fast copy lacks a sixth": {Arrival: everywhere(chunks/6, ms/10, 3*ms), want: wait},
+		"a slow import lacks a sixth":                {Arrival: far(everywhere(chunks/6, ms/4, 3*ms)), want: wait},
+		"an import is about to end":                  {Arrival: far(everywhere(300, ms/4, 3*ms)), want: ahead},
+		"its clones still wait":                      {far(everywhere(250, ms/4, 3*ms)), Forecast{Start: true, ending: true}, ahead},
+		"until next to nothing is missing":           {far(everywhere(50, ms/4, 3*ms)), Forecast{Start: true, ending: true}, serve},
 		"a small image is about to be whole":         {Arrival: everywhere(300, ms/100, 3*ms), want: wait},
 		"but clones that serve go on":                {arrival(0, 400, 0.03, 2*ms), Forecast{Start: true, InTime: true}, serve},
 		"requests keep leaving the set":              {Arrival: arrival(0, 8000, 8, 10*ms), want: wait},
