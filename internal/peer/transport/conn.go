@@ -56,6 +56,7 @@ func handshake(ctx context.Context, secure *tls.Conn, w *wire, dialled bool) (*C
 	if currentName(c.negotiated) == Pages {
 		widenSendBuffer(w.Conn)
 	}
+	w.heard.Store(false)
 	c.peer = identity.PeerName(state)
 	return c, nil
 }
@@ -72,8 +73,8 @@ func (c *Conn) startRecords(state tls.ConnectionState, dialled bool) error {
 	return err
 }
 
-// Heard reports whether any bytes have been read from the network since it was last
-// called, even if they are too few to be decrypted yet.
+// Heard reports whether any bytes have been read from the network since the handshake or
+// its last call, even if they are too few to be decrypted yet.
 func (c *Conn) Heard() bool { return c.wire.heard.Swap(false) }
 
 func (c *Conn) Read(p []byte) (int, error) {

@@ -79,7 +79,9 @@ func TestRecordsAreSecretAndCannotBeTamperedWith(t *testing.T) {
 
 func TestPartOfARecordIsASignOfLife(t *testing.T) {
 	dialled, accepted := connect(t, nil, Pages)
-	dialled.(*Conn).Heard()
+	if dialled.(*Conn).Heard() {
+		t.Error("the handshake counts as an answer")
+	}
 	_, err := accepted.(*Conn).NetConn().Write([]byte{0, 0, 1})
 	must(t, errors.Join(err, accepted.Close()))
 	if n, _ := dialled.Read(make([]byte, 1)); n > 0 || !dialled.(*Conn).Heard() || dialled.(*Conn).Heard() {
