@@ -110,6 +110,9 @@ func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []
 	evicted = append(evicted, d.makeRoomLocked(need, reason)...)
 	if blank == nil {
 		img, err := freshImage(m, o.feed.DiskFirst || o.preload || o.successor)
+		if err == nil && o.preload {
+			img.KeepPayloads()
+		}
 		return img, evicted, err
 	}
 	img, err := image.NewDense(m, blank)

@@ -30,6 +30,9 @@ func (img *Image) Relay() (done func()) {
 	return func() { img.payloads.relays.Add(-1) }
 }
 
+// KeepPayloads is for an image that others will be copied from. Call it before any chunk is added.
+func (img *Image) KeepPayloads() { img.payloads.frugal = false }
+
 type span struct{ offset, size int64 }
 
 // keep copies chunk i's payload, if there is room.
