@@ -34,6 +34,10 @@ type Cloning struct {
 	WarmupHosts []string `json:"warmup_hosts,omitempty"`
 	// MaxAge bounds the time from the beginning of the parent's start to that of a clone.
 	MaxAge time.Duration `json:"max_age,omitempty"`
+	// RepeatSamples lets a server's warm-up send samples that call a host until its code is compiled, so that clones need not compile
+	// in a spike. It is off because thousands of them could charge a card. Turn it on once they are harmless.
+	// See journal/decisions/keeping-compiled-code.md.
+	RepeatSamples bool `json:"repeat_samples,omitempty"`
 }
 
 // A Start describes the fresh start that a revision's snapshot came from. The node that
@@ -97,7 +101,7 @@ func (a age) decode(key string, node *yaml.Node) error {
 }
 
 func cloneSettings(c *Cloning) settings {
-	return settings{"warmup_hosts": &c.WarmupHosts, "max_age": age{&c.MaxAge}}
+	return settings{"warmup_hosts": &c.WarmupHosts, "max_age": age{&c.MaxAge}, "repeat_samples": &c.RepeatSamples}
 }
 
 // decodeClone takes true, false or a block of settings, which may be empty.

@@ -182,6 +182,14 @@ func (f Function) ProbeHost() string {
 	return fmt.Sprint("127.0.0.1:", f.Port)
 }
 
+// MostMemoryBytes is the highest memory limit that the function's runtime can have.
+func (f Function) MostMemoryBytes() int64 {
+	if f.Runtime == RuntimeProcess {
+		return 256 << 30
+	}
+	return 4 << 30 // WebAssembly's addresses have 32 bits
+}
+
 // MaxMessageBytes bounds an encoded request or response: a body and its header.
 func (f Function) MaxMessageBytes() int {
 	const headerRoom = 128 << 10
@@ -224,7 +232,8 @@ func (f Function) Validate() error {
 	require(f.WarmupTimeout <= maxTime, "warmup_timeout", "must be at most a year")
 	require(f.Grace >= 0 && f.Grace <= MaxGrace, "grace", "must be from 0s to %v", MaxGrace)
 	require(f.MaxBodyBytes >= 1<<10 && f.MaxBodyBytes <= 64<<20, "max_body_kb", "must be from 1 to 65536")
-	require(f.MemoryLimitBytes >= 16<<20 && f.MemoryLimitBytes <= 4<<30, "memory_limit_mb", "must be from 16 to 4096")
+	require(f.MemoryLimitBytes >= 16<<20 && f.MemoryLimitBytes <= f.MostMemoryBytes(), "memory_limit_mb",
+		"must be from 16 to %d", f.MostMemoryBytes()>>20)
 	require(f.DirtyBudgetBytes >= 1<<20 && f.DirtyBudgetBytes <= 4<<30, "dirty_budget_mb", "must be from 1 to 4096")
 	for _, name := range slices.Sorted(maps.Keys(f.Env)) {
 		ok := name != "" && !strings.ContainsAny(name, "=\x00") && !strings.Contains(f.Env[name], "\x00")

@@ -115,6 +115,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(len(f.CheckedConnections) == 0, "checked_connections", advice)
 		require(!f.CopyMemory, "share_memory", advice)
 		require(f.WarmupRequests == 0, "warmup_requests", advice)
+		require(!f.Clone.RepeatSamples, "clone.repeat_samples", advice)
 		require(len(f.Samples) == 0, "samples", advice)
 		return
 	}

@@ -20,9 +20,6 @@ const example = "examples/checkout"
 // published during a run, which must not outlast that.
 const longestWarmup = 6 * time.Second
 
-// requestsToCompile is what docs/cloned-servers.md advises where the sample calls a host, and is safe to repeat.
-var requestsToCompile = map[scenario.Runtime]int{scenario.RuntimeNode: 8000, scenario.RuntimeJava: 30_000}
-
 // FindCheckout returns the root of forktree's source: the one that holds the
 // working directory, or else one of the hints, or else the running program.
 func FindCheckout(hints ...string) (string, error) {
@@ -45,14 +42,12 @@ func configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, 
 	fn.Concurrency = f.Concurrency
 	if fn.Runtime == manifest.RuntimeProcess && r.Version > 1 && !r.Warmed {
 		fn.WarmupRequests = int(longestWarmup / max(f.Service, time.Millisecond))
-	} else if fn.Runtime == manifest.RuntimeProcess && f.Payment > 0 && fn.WarmupRequests == 0 {
-		const callTime = 2 * time.Millisecond
-		fn.WarmupRequests = min(requestsToCompile[f.Runtime], f.Lanes()*int(fn.WarmupTimeout/2/(f.Service+callTime)))
 	}
+	fn.Clone.RepeatSamples = fn.Runtime == manifest.RuntimeProcess && f.Payment > 0 // a sample charges nobody
 	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)
 	fn.MaxBodyBytes = max(fn.MaxBodyBytes, int64(f.RequestKB+1)<<10)
-	// The warm-up's garbage needs room beside the heap, up to all that 32 bits address.
-	fn.MemoryLimitBytes = min(max(fn.MemoryLimitBytes, 2*int64(f.HeapMB)<<20), 4<<30)
+	// The warm-up's garbage needs room beside the heap.
+	fn.MemoryLimitBytes = min(max(fn.MemoryLimitBytes, 2*int64(f.HeapMB)<<20), fn.MostMemoryBytes())
 	fn.Env = map[string]string{
 		"HEAP_MB":        strconv.Itoa(f.HeapMB),
 		"INCOMPRESSIBLE": number(f.Incompressible),

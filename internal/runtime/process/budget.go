@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
@@ -22,7 +23,7 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 		return err
 	}
 	if w.fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
-		if _, err := new(workload).send(clone, w.fn.Lanes(), min(weighedRequests, parent.answered-1), weighingLimit); err != nil {
+		if err := w.loadClone(clone, min(weighedRequests, parent.answered-1), parent.rehearses); err != nil {
 			return err
 		}
 	}
@@ -34,9 +35,20 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 		p.CopyBytes = max(p.CopyBytes, used.Anonymous)
 	}
 	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, parent.concurrency
-	p.Reconnects = parent.reopened
+	p.Reconnects, p.Echoes = parent.reopened, clone.kept.serverEchoes() && w.fn.Env[reseed.Switch] != "off"
 	w.state, err = json.Marshal(p)
 	return err
+}
+
+// loadClone sends a trial clone samples. If its parent was rehearsed, it reports how much of the parent's code the clone compiled again.
+func (w *warmup) loadClone(clone *instance, samples int, rehearsed bool) error {
+	load, before := workload{rehearses: rehearsed}, clone.cell.CompiledBytes()
+	if _, err := load.send(clone, w.fn.Lanes(), samples, weighingLimit); err != nil || !rehearsed {
+		return err
+	}
+	w.progress(fmt.Sprintf("a trial clone began with %d KB of compiled code, and added %d KB in its first %d requests",
+		before>>10, max(clone.cell.CompiledBytes()-before, 0)>>10, load.answered))
+	return nil
 }
 
 // A budget decides when a clone has too much memory of its own. What the deploy

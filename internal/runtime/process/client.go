@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -13,11 +14,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/sys/hop"
 )
 
@@ -25,24 +28,41 @@ const (
 	maxHeaderBytes = 64 << 10
 	// smallBody fits in a socket's buffers, so writing it does not wait for the server.
 	smallBody = 32 << 10
+	// A server may refuse a header over usualHeaderBytes, and on a new connection its own words can be passed on.
+	usualHeaderBytes = 8000
+	// addedBytes is room for what HTTP/1.1 adds to a request.
+	addedBytes = 128
 	// spoilerLimit is for a write that waits only if the sockets' buffers are full.
 	spoilerLimit = 100 * time.Millisecond
 )
+
+// A request's id goes out in one field and comes back in another, so that a handler that reflects fields returns none by chance.
+const idHeader, echoHeader = "Forktree-Exchange", "Forktree-Answers"
+
+// errRefused says that a kept connection was closed before the request reached it.
+var errRefused = errors.New("the server had closed the connection")
 
 var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 
 var errNoLength = errors.New("its body looks like HTTP, so it said Connection: close, and then the answer had no length and may not be whole; set Content-Length")
 
-// A client speaks HTTP/1.1 to one server. Unlike package http's, it never sends
-// a request twice, and it knows whether one was sent at all.
+var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", although those before had it, so it may be another request's; " +
+	"if the server writes to its sockets by hand, set " + reseed.EchoSwitch + ": off under env")
+
+// A client speaks HTTP/1.1 to one server. Unlike package http's, it never lets a
+// server read a request twice, and it knows whether one was sent at all.
 //
-// Each request has a connection of its own. On a shared one nothing shows whose
-// answer arrives: a server may take a body that it left unread for a further
-// request, or answer twice. Such a server must not run that request either, so one whose
-// body may hide another says "Connection: close". The others do not, since on that some
-// servers stop sending chunks, and an answer that is cut short then looks whole.
+// Nothing in HTTP/1.1 shows whose answer arrives on a shared connection: a server may take a body that it left
+// unread for a further request, or answer twice. So a request has a random id, a connection is kept only if its
+// answer returned that id, and an answer on a kept connection is passed on only if it does. The agents in
+// package reseed have Node.js and Java servers return it. With others, each request has a connection of its own.
+//
+// No server may run a request that a body hides, so such a body always gets a connection of its own, and says
+// "Connection: close". The others do not, since on that some servers stop sending chunks, and an
+// answer that is cut short then looks whole.
 type client struct {
 	dial         func(deadline time.Time) (connection, error)
+	kept         *keepAlive // nil if requests have no id
 	maxBodyBytes int64
 	hangUps      *hangUps // nil if the server is told of none
 	// readsOneRequest, unless nil, reports whether the server cannot take a body for a request.
@@ -70,74 +90,144 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	if err != nil || !fitsOnLines(asked) {
 		return abi.AppendResponse(dst, http.StatusBadRequest, nil, []byte("the request cannot be written as HTTP/1.1\n")), false, nil
 	}
-	last := mayHideRequest(asked.Body) && (c.readsOneRequest == nil || !c.readsOneRequest())
-	conn, err := c.dial(deadline)
-	if err != nil {
+	hides := mayHideRequest(asked.Body)
+	x := roundTrip{method: asked.Method, deadline: deadline, open: endsOpen(asked.Body), large: len(asked.Body) > smallBody}
+	x.last = hides && (c.readsOneRequest == nil || !c.readsOneRequest())
+	if c.kept != nil && !hides && !x.open && !x.large && asked.Method != http.MethodConnect {
+		x.id = rand.Text()
+		asked.Header = append(asked.Header, abi.Field{Name: idHeader, Value: x.id})
+	}
+	x.text = appendRequest(make([]byte, 0, len(request)+addedBytes), asked, x.last)
+
+	if x.id != "" && len(x.text)-len(asked.Body) <= usualHeaderBytes {
+		if conn, found := c.kept.take(); found {
+			again := x
+			again.conn, again.reused, again.opened = conn.reusable, conn.reusable, conn.opened
+			if response, unframed, err = c.send(ctx, dst, again); err != errRefused {
+				return response, unframed, err
+			}
+		}
+	}
+	if x.conn, err = c.dial(deadline); err != nil {
 		return nil, false, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
-	defer conn.Close()
+	if x.id != "" {
+		x.opened = c.kept.now()
+	}
+	return c.send(ctx, dst, x)
+}
+
+// A roundTrip is a request on its way through one connection.
+type roundTrip struct {
+	text     []byte
+	method   string
+	id       string // empty if the connection is for this request alone
+	deadline time.Time
+	last     bool // it says "Connection: close"
+	open     bool // see endsOpen
+	large    bool // its body is over smallBody
+
+	conn   connection
+	reused reusable // the same, if it has carried a request before
+	opened time.Time
+}
+
+// send closes the connection, or keeps it. Its results are do's, or errRefused.
+func (c client) send(ctx context.Context, dst []byte, x roundTrip) (response []byte, unframed bool, err error) {
+	keep := false
+	defer func() {
+		if conn, can := x.conn.(reusable); can && keep {
+			c.kept.put(conn, x.opened)
+		} else {
+			x.conn.Close()
+		}
+	}()
 	if ctx.Err() != nil {
 		return nil, false, errHungUp
 	}
-	_ = conn.SetDeadline(deadline) // fails only on a closed connection
+	_ = x.conn.SetDeadline(x.deadline) // fails only on a closed connection
 	// A server may answer, and close, before it has read all of a body. So the
 	// answer alone says how the write went.
-	text, written, open := appendRequest(nil, asked, last), make(chan struct{}), endsOpen(asked.Body)
-	write := func() {
-		defer close(written)
-		_, _ = conn.Write(text)
-	}
-	if len(asked.Body) <= smallBody {
-		write()
+	var writing sync.WaitGroup
+	var written int
+	if x.large {
+		writing.Go(func() { _, _ = x.conn.Write(x.text) }) // a server that answers as it reads would otherwise stop both
 	} else {
-		go write() // a server that answers as it reads would otherwise stop both
+		written, _ = x.conn.Write(x.text)
 	}
-	if open {
+	if x.open {
 		defer func() {
-			<-written
-			_ = conn.SetDeadline(time.Now().Add(spoilerLimit))
-			_, _ = io.WriteString(conn, spoiler)
+			writing.Wait()
+			_ = x.conn.SetDeadline(time.Now().Add(spoilerLimit))
+			_, _ = io.WriteString(x.conn, spoiler)
 		}()
 	}
-	began, from, over, decided := time.Now(), &wanted{from: conn}, make(chan struct{}), make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		defer close(decided)
-		if c.hangUps != nil && !open && c.hangUps.tell(began, over) {
-			from.told.Store(true)
-			_ = conn.CloseWrite()
-		}
-	})
-	response, framed, err := readResponse(dst, from, asked.Method, c.maxBodyBytes)
-	if close(over); !stop() {
-		<-decided
-	}
-	if from.told.Load() {
-		conn.Close()
-		c.hangUps.end(err != nil && from.ended, deadline)
-	}
+	from := &wanted{from: x.conn, reused: x.reused}
+	response, framed, err := c.await(ctx, dst, x, from)
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, false, runtime.ErrTimeout
 	case ctx.Err() != nil:
 		return nil, false, errHungUp
+	case err != nil && x.reused != nil && !from.begun:
+		c.kept.suspend()
+		if written == 0 || errors.Is(err, io.ErrUnexpectedEOF) && x.reused.Refused(written) {
+			return nil, false, errRefused
+		}
+		return nil, false, unanswered{err}
 	case err != nil:
 		return nil, false, unanswered{err}
-	case last && framed.unframed && framed.couldChunk:
+	case x.last && framed.unframed && framed.couldChunk:
 		return nil, false, unanswered{errNoLength}
+	case x.reused != nil && !framed.echoed && framed.rejection != 0:
+		// A server that cannot parse a request does not know its id. The status alone tells nothing of any other.
+		return abi.AppendResponse(dst, framed.rejection, nil, nil), false, nil
+	case x.reused != nil && !framed.echoed:
+		c.kept.end()
+		return nil, false, unanswered{errNotItsAnswer}
 	}
+	keep = framed.echoed && framed.goesOn
 	return response, framed.unframed, nil
+}
+
+// await reads the answer, and meanwhile passes on a hang-up.
+func (c client) await(ctx context.Context, dst []byte, x roundTrip, from *wanted) ([]byte, framing, error) {
+	began, over, decided := time.Now(), make(chan struct{}), make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(decided)
+		if c.hangUps != nil && !x.open && c.hangUps.tell(began, over) {
+			from.told.Store(true)
+			_ = x.conn.CloseWrite()
+		}
+	})
+	response, framed, err := readResponseTo(x.id, dst, from, x.method, c.maxBodyBytes)
+	close(over)
+	if !stop() {
+		<-decided
+	}
+	if from.told.Load() {
+		x.conn.Close()
+		c.hangUps.end(err != nil && from.ended, x.deadline)
+	}
+	return response, framed, err
 }
 
 // wanted fails a read that ends after the server was told of a hang-up, so that one which
 // streams finds its connection closed.
 type wanted struct {
-	from  io.Reader
-	told  atomic.Bool
-	ended bool // by the server
+	from   io.Reader
+	reused reusable // nil on a new connection
+	told   atomic.Bool
+	begun  bool // some of an answer has come
+	ended  bool // by the server
 }
 
 func (w *wanted) Read(p []byte) (int, error) {
+	if w.begun && w.reused != nil {
+		w.reused.Acknowledge()
+	}
 	n, err := w.from.Read(p)
+	w.begun = w.begun || n > 0
 	w.ended = err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 	if err == nil && w.told.Load() {
 		err = errHungUp
@@ -169,11 +259,16 @@ func appendRequest(dst []byte, r abi.Request, last bool) []byte {
 	return append(append(dst, "\r\n"...), r.Body...)
 }
 
-func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64) (_ []byte, f framing, err error) {
+var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
+// readResponseTo takes the request's id, which may be empty.
+func readResponseTo(id string, dst []byte, from io.Reader, method string, maxBodyBytes int64) (_ []byte, f framing, err error) {
 	// dst has no other use until the header has been read.
 	limit := headerTap{LimitedReader: io.LimitedReader{R: from, N: maxHeaderBytes}, text: dst[len(dst):]}
 	var named hop.Named
-	reader := bufio.NewReader(&limit)
+	reader := readers.Get().(*bufio.Reader)
+	reader.Reset(&limit)
+	defer readers.Put(reader)
 	var response *http.Response
 	for response == nil || response.StatusCode < http.StatusOK {
 		if response, err = http.ReadResponse(reader, &http.Request{Method: method}); err != nil {
@@ -182,6 +277,11 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 		named = limit.named(response, reader)
 	}
 	f.couldChunk = response.ProtoAtLeast(1, 1)
+	f.echoed = id != "" && slices.Contains(response.Header[echoHeader], id)
+	delete(response.Header, echoHeader)
+	if response.Close && slices.Contains(rejections, response.StatusCode) {
+		f.rejection = response.StatusCode
+	}
 	fields := 0
 	for _, values := range response.Header {
 		fields += len(values)
@@ -213,5 +313,6 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 		response.Header.Set("Content-Type", "") // so that the gateway guesses none
 	}
 	f.unframed = response.Body != http.NoBody && response.ContentLength < 0 && len(response.TransferEncoding) == 0
+	f.goesOn = !response.Close && !f.unframed && reader.Buffered() == 0
 	return abi.AppendResponse(dst, response.StatusCode, response.Header, body), f, nil
 }

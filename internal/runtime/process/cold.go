@@ -91,8 +91,7 @@ func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifac
 func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate, p *platform,
 	progress func(string)) error {
 	t.container.announce(fn, progress)
-	in := r.newInstance("warm-up", fn)
-	l, err := in.launchReplica(ctx, t, jail.Files{})
+	in, l, err := r.launchTrialReplica(ctx, fn, t)
 	if err != nil {
 		return err
 	}
@@ -119,7 +118,7 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 	if err == nil {
 		load := workload{calls: len(fn.AllowHosts) > 0}
 		err = load.measureConcurrency(in)
-		p.Concurrency = load.concurrency
+		p.Concurrency, p.Echoes = load.concurrency, t.echoes && in.kept.serverEchoes()
 	}
 	if err == nil || errors.Is(err, errManyZombies) { // which only cuts that measure short
 		p.Replica, err = in.startCost(ctx, l)
@@ -128,6 +127,23 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		return in.postMortem("trying a replica", err)
 	}
 	return nil
+}
+
+// refusalTime is ample for a runtime to refuse an agent, which it does before it runs the program.
+const refusalTime = 5 * time.Second
+
+// launchTrialReplica does without the agents if the server ends at once with them, as
+// Node.js does under its permission model, and a JVM that lacks the module java.instrument.
+func (r *processRuntime) launchTrialReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate) (*instance, launched, error) {
+	t.echoes = fn.Env[reseed.EchoSwitch] != "off"
+	for {
+		in, began := r.newInstance("warm-up", fn), time.Now()
+		l, err := in.launchReplica(ctx, t, jail.Files{})
+		if err == nil || !t.echoes || ctx.Err() != nil || time.Since(began) >= min(refusalTime, fn.WarmupTimeout) {
+			return in, l, err
+		}
+		t.echoes = false
+	}
 }
 
 // Start implements runtime.Runtime.
@@ -211,6 +227,10 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	hostname := newHostname(in.fn.Name)
 	env := environment(in.fn, t.container, given, hostname)
 	env[warmupVariable] = warden.ReplicaWarmup
+	if t.echoes {
+		prepend(env, "NODE_OPTIONS", reseed.NodeEcho, " ")
+		prepend(env, "JAVA_TOOL_OPTIONS", reseed.JavaEcho, " ")
+	}
 	order := serverOrder(in.fn, t.container, env)
 	order.Mark, order.ReadOnly = files.Mark != nil, t.container.lastingVolumes(in.fn)
 	// Its name comes first, so that a lookup of its own address gives that too.
@@ -266,6 +286,7 @@ type replicaTemplate struct {
 	jail      *jail.Jail
 	container *container // nil unless the function has an image
 	secrets   *secretFiles
+	echoes    bool // see platform
 }
 
 // replicaTemplate returns the image's, which lasts as long as the image does.
@@ -280,6 +301,7 @@ func (r *processRuntime) replicaTemplate(img *image.Image, fn manifest.Function,
 		if err != nil {
 			return nil, fmt.Errorf("unpacking the snapshot's files: %w", err)
 		}
+		t.echoes = p.Echoes && fn.Env[reseed.EchoSwitch] != "off"
 		r.spawn(func() {
 			r.followSecrets(t.secrets, img.Lost())
 			forget()
@@ -322,6 +344,7 @@ func (t *replicaTemplate) furnish(fn manifest.Function, memory io.ReaderAt) (err
 	}
 	// A cloned function's code also has its checkpoint, its parent's files and the agents.
 	err = errors.Join(root.RemoveAll(criu.Images), root.RemoveAll(reseed.Dir), t.jail.NameUser(t.container.accountOr(fn)))
+	err = errors.Join(err, reseed.InstallEcho(root))
 	for _, name := range slices.Sorted(maps.Keys(warden.Identity{}.Files())) { // each cell mounts its own on these
 		err = errors.Join(err, writeForAll(root, name, nil))
 	}

@@ -29,7 +29,7 @@ import (
 const standardPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
 // addedPaths are the files of a jail that a server from an image gets in its own root.
-var addedPaths = []string{hostsPath, "etc/hostname", jail.ResolvConf, warmupPath, reseed.Dir, reseed.PreloadList}
+var addedPaths = []string{hostsPath, "etc/hostname", jail.ResolvConf, warmupPath, reseed.Dir, reseed.EchoDir, reseed.PreloadList}
 
 // A container is an image whose server is to be started: once as a parent, or many times as replicas.
 type container struct {

@@ -51,6 +51,7 @@ func (in *instance) Stop() {
 }
 
 func (in *instance) terminate() {
+	in.kept.end() // a server may wait for them to close
 	defer time.AfterFunc(in.fn.Grace, func() {
 		if in.cell.Err() == nil && in.fn.Grace > 0 {
 			fmt.Fprintf(in.output, "forktree: this instance is killed, and its work cut off, since it is still running %v after SIGTERM; see grace\n", in.fn.Grace)

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// firstRound is in requests. Each later round is as long as all before it. A shorter one
-	// could fall between two tiers of a compiler, and look like the end.
-	firstRound = 2000
+	// firstRound is in requests. Each later round is as long as all before it, up to longestRound. A shorter
+	// one could fall between two tiers of a compiler, and look like the end: HotSpot's are 5,000 calls apart.
+	firstRound, longestRound = 2000, 6000
 	// settledBytes is how much compiled code each request of the last round may add. Some
 	// compilers never quite stop, and one that is at work adds hundreds.
 	settledBytes = 16
@@ -33,6 +33,7 @@ const (
 type workload struct {
 	answered    int     // samples
 	calls       bool    // they called a host, and may have changed something there
+	rehearses   bool    // samples are sent by instance.rehearse
 	concurrency float64 // see runtime.Fit
 }
 
@@ -41,7 +42,9 @@ func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err err
 	w.progress("warming up")
 	defer w.limit(ctx, p.instance, "lower warmup_requests")()
 	load.concurrency = 1
+	defer p.kept.end() // a snapshot holds no connection
 	if w.fn.WarmupRequests > 0 {
+		load.rehearses = p.cell.CompiledBytes() > 0
 		_, err = load.send(p.instance, w.fn.Lanes(), max(w.fn.WarmupRequests, len(w.fn.WarmupSamples())), w.fn.WarmupTimeout)
 	} else {
 		err = w.awaitCompiler(ctx, p, &load)
@@ -58,13 +61,17 @@ func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err err
 	if load.calls {
 		w.progress(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; "+
 			"warmup_requests sets that number", load.answered))
+		if p.cell.CompiledBytes() > 0 {
+			w.progress("so each clone will compile its code while it serves, at several times the cost. Make the sample harmless " +
+				"(it has the header Forktree-Sample: 1), and set repeat_samples: true under clone")
+		}
 	}
 	return load, nil
 }
 
 // awaitCompiler sends samples until they lead to hardly any more compiled code, since every
 // clone would compile the rest at the height of a spike. A server that has no such
-// code gets each sample once, and so does one whose samples call a host.
+// code gets each sample once, and so does one whose samples call a host, unless its manifest lets them repeat.
 func (w *warmup) awaitCompiler(ctx context.Context, p parent, load *workload) error {
 	callsSoFar := func() int {
 		if len(w.fn.AllowHosts) > 0 {
@@ -72,22 +79,23 @@ func (w *warmup) awaitCompiler(ctx context.Context, p parent, load *workload) er
 		}
 		return p.log.soFar().total()
 	}
-	until, callsBefore := time.Now().Add(w.fn.WarmupTimeout/2), callsSoFar()
+	until, callsBefore := time.Now().Add(w.fn.WarmupTimeout/4*3), callsSoFar()
 	if _, err := load.send(p.instance, 1, len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil {
 		return err
 	}
-	load.calls = callsSoFar() > callsBefore
+	load.calls = callsSoFar() > callsBefore && !w.fn.Clone.RepeatSamples
 	for code := p.cell.CompiledBytes(); code > 0 && !load.calls; {
 		if time.Until(until) <= 0 {
 			w.progress(fmt.Sprintf("warming up ends after %d requests, with the server still compiling; "+
 				"a longer warmup_timeout would let it finish", load.answered))
 			break
 		}
+		load.rehearses = true
 		codeBefore, answeredBefore := code, load.answered
-		if _, err := load.send(p.instance, w.fn.Lanes(), max(load.answered, firstRound), time.Until(until)); err != nil {
+		if _, err := load.send(p.instance, w.fn.Lanes(), min(max(load.answered, firstRound), longestRound), time.Until(until)); err != nil {
 			return err
 		}
-		if p.log.soFar().total()-callsBefore > mostCalls {
+		if p.log.soFar().total()-callsBefore > mostCalls && !w.fn.Clone.RepeatSamples {
 			break
 		}
 		p.awaitRest(ctx, time.Second) // compilers work in the background
@@ -129,7 +137,7 @@ func (load *workload) send(in *instance, lanes, count int, limit time.Duration) 
 	var sent int
 	var full error
 	var times []time.Duration
-	next := func(took time.Duration) (sample []byte) {
+	next := func(took time.Duration) (n int, more bool) {
 		mu.Lock()
 		defer mu.Unlock()
 		if took > 0 {
@@ -139,20 +147,27 @@ func (load *workload) send(in *instance, lanes, count int, limit time.Duration) 
 			full = in.limitZombies()
 		}
 		if full != nil || sent == count || sent > 0 && time.Since(began) > limit {
-			return nil
+			return 0, false
 		}
 		sent++
-		return samples[(sent-1)%len(samples)]
+		return sent - 1, true
+	}
+	ask := func(n int) error {
+		sample := samples[n%len(samples)]
+		if load.rehearses && load.answered+n >= len(samples) {
+			return in.rehearse(sample, load.answered+n)
+		}
+		return in.sample(sample)
 	}
 	var all errgroup.Group
 	for range lanes {
 		all.Go(func() error {
-			for sample := next(0); sample != nil; {
+			for n, more := next(0); more; {
 				asked := time.Now()
-				if err := in.sample(sample); err != nil {
+				if err := ask(n); err != nil {
 					return err
 				}
-				sample = next(time.Since(asked))
+				n, more = next(time.Since(asked))
 			}
 			return nil
 		})

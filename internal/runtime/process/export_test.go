@@ -2,12 +2,18 @@ package process
 
 import (
 	"context"
+	"io"
+	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 )
 
 const DoubtAfter = doubtAfter
+
+func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64) ([]byte, framing, error) {
+	return readResponseTo("", dst, from, method, maxBodyBytes)
+}
 
 // ColdStart starts a server as Warm does, but takes no snapshot of it.
 func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, artifact []byte) (runtime.Instance, error) {
@@ -33,4 +39,13 @@ func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, ar
 func IsClone(of runtime.Instance) bool {
 	in, ok := of.(*instance)
 	return ok && in.pages != nil
+}
+
+// StopConnectionsAging keeps an instance's connections however slow the test is. It must not have had a request yet.
+func StopConnectionsAging(of runtime.Instance) {
+	if replica, ok := of.(struct{ runtime.Instance }); ok {
+		of = replica.Instance
+	}
+	now := time.Now()
+	of.(*instance).kept.now = func() time.Time { return now }
 }

@@ -42,6 +42,9 @@ type platform struct {
 	// Program lists the files of a node that can serve as such a snapshot's command, unless it brings its own.
 	Program []string `json:",omitempty"`
 
+	// Echoes says that the server returned a request's id, so its replicas get the agents for that.
+	Echoes bool `json:",omitempty"`
+
 	// The rest is for clones.
 	CRIU   criu.Version      `json:",omitzero"` // the version that took the checkpoint
 	Kernel string            // the series, such as 6.1; the vDSO's functions and the saved registers vary with it

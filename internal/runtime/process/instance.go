@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
 
 // An instance is a server in a cell: a clone, or the parent while it warms up.
@@ -33,6 +34,7 @@ type instance struct {
 	adoptsNoMore atomic.Bool // see stopAdopting
 
 	client client
+	kept   *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
 	isPHP  atomic.Pointer[bool] // see readsOneRequest
 	calls  *egress.Session
 	missed atomic.Int64 // requests in a row that it left unanswered
@@ -68,6 +70,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 		return in.cell.Dial(fn.Port, deadline)
 	}}
 	in.client.readsOneRequest = in.readsOneRequest
+	in.kept = &keepAlive{now: time.Now, ended: fn.Env[reseed.EchoSwitch] == "off"}
 	return in
 }
 
@@ -135,7 +138,9 @@ func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, er
 
 func (in *instance) exchange(ctx context.Context, dst, request []byte) ([]byte, error) {
 	deadline := time.Now().Add(in.fn.Timeout)
-	response, unframed, err := in.client.do(ctx, dst, request, deadline)
+	c := in.client
+	c.kept = in.kept
+	response, unframed, err := c.do(ctx, dst, request, deadline)
 	if unframed {
 		switch answered, busy := in.probe(in.readyRequest(), deadline.Add(probeLimit)); {
 		case busy: // or slow to exit

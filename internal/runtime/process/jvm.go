@@ -14,8 +14,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
+
+// parentJVMOptions go before the manifest's own, which win. The listener is for dropGarbage. With the trap limits, HotSpot
+// also compiles the branches that the parent never took, such as those that renew a generator. It
+// would otherwise throw a method away in each clone that takes one. See journal/decisions/keeping-compiled-code.md.
+const parentJVMOptions = "-XX:+StartAttachListener -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
 
 const (
 	// uncommitDelay outlasts the 100 ms for which G1 keeps the regions that it has given up.
@@ -23,6 +29,14 @@ const (
 	// maxJVMAnswer is in bytes.
 	maxJVMAnswer = 4096
 )
+
+// adviseOnHeap returns what to add to a server's last words, if they say that its heap was full.
+func adviseOnHeap(lastWords string, fn manifest.Function) string {
+	if !strings.Contains(lastWords, "OutOfMemoryError") {
+		return ""
+	}
+	return fmt.Sprintf("; raise memory_limit_mb, which is %d: without -Xmx, Java's heap gets 70%% of that", fn.MemoryLimitBytes>>20)
+}
 
 // dropGarbage keeps a JVM's garbage out of the snapshot, of which it would be as much as
 // half. A full collection shrinks the heap to what is live. A second, with the JVM's own

@@ -87,8 +87,8 @@ func environment(fn manifest.Function, c *container, given startSecrets, hostnam
 // forCloning adds the files and variables that only the parent of clones needs.
 func forCloning(root *os.Root, fn manifest.Function, env map[string]string) error {
 	env[warmupVariable] = "/" + warmupPath
-	prepend(env, "GODEBUG", "multipathtcp=0", ",")                     // CRIU cannot save Go's multipath sockets
-	prepend(env, "JAVA_TOOL_OPTIONS", "-XX:+StartAttachListener", " ") // for dropGarbage
+	prepend(env, "GODEBUG", "multipathtcp=0", ",") // CRIU cannot save Go's multipath sockets
+	prepend(env, "JAVA_TOOL_OPTIONS", parentJVMOptions, " ")
 	return errors.Join(
 		writeForAll(root, hostsPath, egress.HostsFile(egress.Routes(fn.AllowHosts))), writeForAll(root, warmupPath, nil),
 		reseed.Install(root, env),

@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"net/http"
 	"path"
 	"regexp"
 	"slices"
@@ -44,8 +45,14 @@ func trimEnd(text []byte, blank bool) []byte {
 	return text
 }
 
-// A framing is what an answer's header says of its end.
+// rejections are the statuses with which servers refuse a request that they cannot parse.
+var rejections = []int{http.StatusBadRequest, http.StatusRequestURITooLong, http.StatusRequestHeaderFieldsTooLarge}
+
+// A framing is what an answer's header says of its end, and of its connection.
 type framing struct {
+	echoed     bool // it has the request's id
+	goesOn     bool // the connection can carry another request
+	rejection  int  // the status, if it is among rejections and ends the connection
 	unframed   bool // only the connection's end ends the body
 	couldChunk bool // the server speaks HTTP/1.1
 }

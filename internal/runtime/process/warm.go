@@ -167,7 +167,7 @@ func (in *instance) postMortem(step string, err error) error {
 		err = *cause // err only follows from that
 	}
 	if in.letFinish(); in.output.LastWords() != "" {
-		return fmt.Errorf("%s: %w; it printed: %s", step, err, in.output.LastWords())
+		return fmt.Errorf("%s: %w; it printed: %s%s", step, err, in.output.LastWords(), adviseOnHeap(in.output.LastWords(), in.fn))
 	}
 	return fmt.Errorf("%s: %w", step, err)
 }

@@ -75,6 +75,39 @@ func (c Conn) CloseWrite() error {
 	return errors.Join(controlErr, err)
 }
 
+// control does nothing if the connection is closed.
+func (c Conn) control(use func(fd int)) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+	}
+}
+
+// Quiet reports whether the connection is open, and has nothing to be read.
+func (c Conn) Quiet() (quiet bool) {
+	c.control(func(fd int) {
+		_, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		quiet = err == unix.EAGAIN
+	})
+	return quiet
+}
+
+// Refused takes a connection whose orderly end has been read, and reports whether the server had closed it before the last bytes
+// were written. Its end would otherwise have acknowledged them, and had it only shut its sending half, they would have caused no reset.
+func (c Conn) Refused(written int) (refused bool) {
+	c.control(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+		unacknowledged, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		refused = err == nil && info.State == unix.BPF_TCP_CLOSE && unacknowledged == written
+	})
+	return refused
+}
+
+// Acknowledge sends at once what an older connection delays by 40 ms. A server
+// without TCP_NODELAY holds back the rest of its answer until then.
+func (c Conn) Acknowledge() {
+	c.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) })
+}
+
 // Dial connects to a port of the cell's 127.0.0.1, from Peer. A zero deadline is none.
 func (c *Cell) Dial(port int, deadline time.Time) (Conn, error) {
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {

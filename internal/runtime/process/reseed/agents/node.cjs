@@ -2,6 +2,7 @@
 // A failure leaves the program running, and a deploy finds that no agent is at work in it.
 'use strict';
 if (!process.versions.bun && !process.versions.deno) {
+  require('./echo.cjs');
   try {
     require('./generators.cjs');
   } catch (error) {

@@ -22,6 +22,13 @@ public final class Agent implements ClassFileTransformer {
 
     /** A failure leaves the server running, and its deploy finds that no agent is at work. */
     public static void premain(String options, Instrumentation jvm) {
+        if (!"replica".equals(options)) {
+            patchGenerators(jvm);
+        }
+        jvm.addTransformer(new Servers(jvm));
+    }
+
+    private static void patchGenerators(Instrumentation jvm) {
         Agent agent = new Agent();
         jvm.addTransformer(agent);
         try {

@@ -5,7 +5,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,7 +16,7 @@ import java.util.Map;
 final class Patch {
     static final String FIELD = "forktree$generation";
 
-    private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3;
+    private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3, ECHO = 4;
     private static final int LCONST_1 = 0x0a, ALOAD_0 = 0x2a, LRETURN = 0xad, RETURN = 0xb1,
             GETFIELD = 0xb4, PUTFIELD = 0xb5, INVOKESTATIC = 0xb8;
     private static final int UTF8 = 1, LONG = 5, DOUBLE = 6, CLASS = 7, FIELDREF = 9, METHODREF = 10, NAME_AND_TYPE = 12;
@@ -27,6 +27,7 @@ final class Patch {
     private final Map<String, Integer> edits = new HashMap<>();
     private final Map<String, String> callees = new HashMap<>();
 
+    private String owner = "forktree/Generators"; // of the callees
     private boolean verified;
     private ByteBuffer in;
     private String[] texts;
@@ -46,6 +47,12 @@ final class Patch {
     /** Passes the object and the field to a method of Generators. */
     Patch callBefore(String method, String callee) {
         return edit(method, CALL, callee);
+    }
+
+    /** Passes the object to a method of Echo. */
+    Patch echoBefore(String method, String callee) {
+        owner = "forktree/Echo";
+        return edit(method, ECHO, callee);
     }
 
     /** Passes the result, a long, through a method of Generators. */
@@ -75,7 +82,7 @@ final class Patch {
 
         int name = text(FIELD), type = text("J"), fields = u2();
         field = constant(FIELDREF, self, constant(NAME_AND_TYPE, name, type));
-        boolean needsField = !Collections.singleton(FILTER).containsAll(edits.values());
+        boolean needsField = !Arrays.asList(FILTER, ECHO).containsAll(edits.values());
         copyMembers(body.u2(needsField ? fields + 1 : fields), fields);
         if (needsField) {
             body.u2(PRIVATE_TRANSIENT_SYNTHETIC, name, type, 0);
@@ -125,6 +132,10 @@ final class Patch {
         int shift = 0, last = code[code.length - 1] & 0xff;
         if (kind == CALL) { // eight bytes, which keeps switches aligned
             edited.u1(ALOAD_0, ALOAD_0, GETFIELD).u2(field).u1(INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;J)V"));
+            shift = edited.size();
+            edited.write(code);
+        } else if (kind == ECHO) { // and so do four
+            edited.u1(ALOAD_0, INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;)V"));
             shift = edited.size();
             edited.write(code);
         } else if (last == (kind == FILTER ? LRETURN : RETURN)) { // a jump to the return now lands on what precedes it
@@ -187,7 +198,7 @@ final class Patch {
     }
 
     private int callee(String method, String type) throws IOException {
-        return constant(METHODREF, constant(CLASS, text("forktree/Generators")), constant(NAME_AND_TYPE, text(callees.get(method)), text(type)));
+        return constant(METHODREF, constant(CLASS, text(owner)), constant(NAME_AND_TYPE, text(callees.get(method)), text(type)));
     }
 
     private int text(String text) throws IOException {

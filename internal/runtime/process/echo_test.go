@@ -1,0 +1,192 @@
+package process_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
+)
+
+// These servers read no body, answer with their client's port, and fail at /fail.
+const (
+	portInNode = `require('http').createServer((request, response) => {
+  if (request.url === '/twice') request.socket.once('data', () => {}).prependOnceListener('data', () =>
+    request.socket.write('HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nother'));
+  if (request.url === '/fail') response.statusCode = 500;
+  response.end(String(request.socket.remotePort));
+}).listen(process.env.INNER_PORT ?? 8080);`
+
+	portInJDK = `var server = com.sun.net.httpserver.HttpServer.create(new java.net.InetSocketAddress(8080), 0);
+server.createContext("/", x -> {
+  x.sendResponseHeaders(x.getRequestURI().getPath().equals("/fail") ? 500 : 200, 0);
+  x.getResponseBody().write(("" + x.getRemoteAddress().getPort()).getBytes());
+  x.close();
+});
+server.start();`
+
+	servlet = `(HttpServletRequest request, HttpServletResponse response) throws java.io.IOException {
+  if (request.getRequestURI().equals("/fail")) throw new IllegalStateException();
+  response.reset();
+  response.getWriter().print(request.getRemotePort());
+  response.getWriter().close();
+}`
+
+	portInTomcat = `var tomcat = new org.apache.catalina.startup.Tomcat();
+tomcat.setBaseDir("/tmp");
+tomcat.getConnector();
+org.apache.catalina.startup.Tomcat.addServlet(tomcat.addContext("", null), "port", new HttpServlet() {
+  protected void service` + servlet + `}).addMapping("/");
+tomcat.start();
+tomcat.getServer().await();`
+)
+
+var portInJetty = `var server = new org.eclipse.jetty.server.Server(8080);
+server.setHandler(new org.eclipse.jetty.server.handler.AbstractHandler() {
+  public void handle(String path, org.eclipse.jetty.server.Request base, ` + servlet[1:] + `});
+server.start();`
+
+func inNode(t *testing.T, source string) (manifest.Function, []byte) {
+	processtest.Need(t, "shop-node")
+	fn, artifact := processtest.Unruly(t)
+	fn.Command, fn.WarmupRequests = []string{"node", "-e", source}, 20
+	return fn, artifact
+}
+
+// inJava takes the body of main, the package of servlets, and Debian's jars.
+func inJava(t *testing.T, main, servlets string, jars ...string) (manifest.Function, []byte) {
+	processtest.Need(t, "checkout-java")
+	processtest.Need(t, "numbers-java")
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["SOURCE"] = "import " + servlets + ".*; class Main { public static void main(String[] a) throws Exception {" + main + "}}"
+	classPath := "/usr/share/java/" + strings.Join(jars, ".jar:/usr/share/java/") + ".jar"
+	fn.Command = []string{"sh", "-c", `printenv SOURCE >/tmp/Main.java; exec java -cp ` + classPath + ` /tmp/Main.java`}
+	fn.WarmupRequests, fn.MemoryLimitBytes = 20, 1<<30
+	return fn, artifact
+}
+
+// connectionsFor returns how many carried ten requests. The answer of a handler that fails must then come through too.
+func connectionsFor(t *testing.T, in runtime.Instance) int {
+	t.Helper()
+	process.StopConnectionsAging(in)
+	ports := map[string]bool{}
+	for range 10 {
+		ports[ask(t, in, request("POST", "/", `{"seats":2}`))] = true
+	}
+	raw, err := in.Invoke(t.Context(), nil, request("GET", "/fail", ""))
+	if got, _ := abi.ParseResponse(raw); err != nil || got.Status != http.StatusInternalServerError {
+		t.Errorf("a handler that fails gave %d, %v", got.Status, err)
+	}
+	return len(ports)
+}
+
+func TestUnchangedServersKeepTheirConnections(t *testing.T) {
+	t.Parallel()
+	for name, server := range map[string]func(*testing.T) (manifest.Function, []byte){
+		"node": func(t *testing.T) (manifest.Function, []byte) { return inNode(t, portInNode) },
+		"jdk":  func(t *testing.T) (manifest.Function, []byte) { return inJava(t, portInJDK, "java.io") },
+		"jetty": func(t *testing.T) (manifest.Function, []byte) {
+			return inJava(t, portInJetty, "javax.servlet.http", "jetty9-server", "jetty9-http", "jetty9-io", "jetty9-util", "servlet-api")
+		},
+		"tomcat": func(t *testing.T) (manifest.Function, []byte) {
+			return inJava(t, portInTomcat, "jakarta.servlet.http", "tomcat10-embed-core", "jakarta-annotation-api")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() && name != "node" {
+				t.Skip("it starts three JVMs")
+			}
+			t.Parallel()
+			fn, artifact := server(t)
+			cloned, replicated := warm(t, fn, artifact), packaged(t, fn, artifact)
+			for kind, in := range map[string]runtime.Instance{
+				"clone": cloned.clone(cloned.whole()), "replica": replicated.replica(replicated.whole()),
+			} {
+				if n := connectionsFor(t, in); n != 1 {
+					t.Errorf("a %s took %d connections", kind, n)
+				}
+			}
+		})
+	}
+}
+
+func TestServersThatCannotReturnAnIDGetAConnectionForEachRequest(t *testing.T) {
+	// The proxy passes ids both ways, but answers /fail itself.
+	const proxy = `process.env.INNER_PORT = 8081;` + portInNode + `
+require('net').createServer((outer) => {
+  const inner = require('net').connect(8081, '127.0.0.1').on('error', () => {});
+  inner.pipe(outer.on('error', () => {}).on('close', () => inner.destroy()));
+  outer.on('data', (text) => text.includes('/fail') ? outer.write('HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n') : inner.write(text));
+}).listen(8080);`
+	check := func(t *testing.T, fn manifest.Function, artifact []byte) {
+		s := packaged(t, fn, artifact)
+		if connectionsFor(t, s.replica(s.whole())) == 1 {
+			t.Error("its connection was kept")
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"behind a proxy": func(t *testing.T) {
+			fn, artifact := inNode(t, proxy)
+			check(t, fn, artifact)
+		},
+		"refusing the agent": func(t *testing.T) {
+			fn, artifact := inNode(t, portInNode)
+			fn.Command = append([]string{"sh", "-c", `case $NODE_OPTIONS in *--require*) exit 1; esac; exec "$@"`, "sh"}, fn.Command...)
+			check(t, fn, artifact)
+		},
+		"switched off": func(t *testing.T) {
+			fn, artifact := inNode(t, portInNode)
+			fn.Env[reseed.EchoSwitch] = "off"
+			check(t, fn, artifact)
+		},
+	})
+}
+
+func TestAnswerThatNodeWritesByHandReachesNoOtherBuyer(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inNode(t, portInNode)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	process.StopConnectionsAging(in)
+	ask(t, in, request("GET", "/twice", ""))
+	if raw, err := in.Invoke(t.Context(), nil, request("GET", "/", "")); !errors.Is(err, runtime.ErrBadResponse) {
+		t.Errorf("the next buyer got %q, %v", raw, err)
+	}
+	ask(t, in, request("GET", "/", ""))
+}
+
+func TestWarmUpRehearsesWhatACloneMeets(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inNode(t, `const seen = new Set();
+require('http').createServer((request, response) => {
+  const { headers } = request;
+  request.socket.used = true;
+  if (headers['forktree-sample']) seen.add(headers.via && headers['x-forwarded-for'] ? 'gateway' : 'plain');
+  if (request.url === '/ready' && seen.size && require('fs').existsSync(process.env.FORKTREE_WARMUP)) seen.add('ready');
+  response.statusCode = headers.cookie ? 500 : 200; // which fails no deploy, since the manifest's sample has none
+  response.end([...seen].sort().join());
+}).on('connection', (socket) => socket.on('close', () => {
+  if (!socket.used && require('fs').existsSync(process.env.FORKTREE_WARMUP)) seen.add('empty');
+})).listen(8080);`)
+	fn.Ready, fn.WarmupRequests = "/ready", 50
+	s := warm(t, fn, artifact)
+	if got := ask(t, s.clone(s.whole()), request("GET", "/", "")); got != "empty,gateway,plain,ready" {
+		t.Errorf("the parent met %s", got)
+	}
+}
+
+func TestJavaWhoseHeapIsFullIsToldTheSetting(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inJava(t, `System.out.println(new long[1 << 28].length);`, "java.io")
+	_, _, err := newRuntime(t).Warm(t.Context(), fn, artifact, nil)
+	if !strings.Contains(fmt.Sprint(err), "raise memory_limit_mb") {
+		t.Errorf("got %v", err)
+	}
+}

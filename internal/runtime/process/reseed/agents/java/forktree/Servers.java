@@ -1,0 +1,48 @@
+package forktree;
+
+import java.io.IOException;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.security.ProtectionDomain;
+import java.util.jar.JarFile;
+
+/** Patches HTTP servers as they are loaded, so that they call {@link Echo} before they write an answer's header. */
+final class Servers implements ClassFileTransformer {
+    private static final String JDK = "sun/net/httpserver/HttpExchangeImpl";
+
+    private final Instrumentation jvm;
+
+    Servers(Instrumentation jvm) {
+        this.jvm = jvm;
+    }
+
+    @Override
+    public byte[] transform(ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] original) {
+        Patch patch = patchFor(String.valueOf(name));
+        if (patch == null) {
+            return null;
+        }
+        try {
+            if (name.equals(JDK) && Servers.class.getClassLoader() != null) { // in a replica
+                jvm.appendToBootstrapClassLoaderSearch(new JarFile(Servers.class.getProtectionDomain().getCodeSource().getLocation().getPath()));
+            }
+            Class.forName("forktree.Echo", false, loader); // not every loader lets its classes see the agent's
+            return patch.verified().apply(original);
+        } catch (IOException | ClassNotFoundException e) {
+            return null; // each request gets a connection of its own
+        }
+    }
+
+    private static Patch patchFor(String name) {
+        switch (name) {
+            case "org/apache/coyote/http11/Http11Processor":
+                return new Patch().echoBefore("prepareResponse()V", "tomcat");
+            case "org/eclipse/jetty/server/Response":
+                return new Patch().echoBefore("newResponseMetaData()Lorg/eclipse/jetty/http/MetaData$Response;", "jetty");
+            case JDK:
+                return new Patch().echoBefore("sendResponseHeaders(IJ)V", "jdk");
+            default:
+                return null;
+        }
+    }
+}

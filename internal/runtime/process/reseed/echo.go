@@ -1,0 +1,34 @@
+package reseed
+
+import (
+	"os"
+	"path"
+)
+
+// The agents for Node.js and Java also have a server return each request's id, so that its
+// connections can be kept. A replica gets that part alone, with no preloaded library.
+
+const (
+	// EchoDir holds that part, in a replica's root folder.
+	EchoDir = "etc/forktree-echo"
+	// EchoSwitch is the variable that gives each request a connection of its own if it is "off".
+	EchoSwitch = "FORKTREE_KEEP_ALIVE"
+
+	// NodeEcho and JavaEcho are the options that load it.
+	NodeEcho = "--require /" + EchoDir + "/echo.cjs"
+	JavaEcho = "-javaagent:/" + EchoDir + "/java.jar=replica"
+)
+
+// InstallEcho fills EchoDir.
+func InstallEcho(root *os.Root) error {
+	for _, source := range []string{"agents/echo.cjs", "agents/built/java.jar"} {
+		content, err := agents.ReadFile(source)
+		if err != nil {
+			return err
+		}
+		if err := writeForAll(root, path.Join(EchoDir, path.Base(source)), content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
