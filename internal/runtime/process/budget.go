@@ -23,7 +23,7 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 		return err
 	}
 	if w.fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
-		if err := w.loadClone(clone, min(weighedRequests, parent.answered-1), parent.rehearses); err != nil {
+		if err := w.loadClone(clone, parent.workload); err != nil {
 			return err
 		}
 	}
@@ -40,15 +40,15 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 	return err
 }
 
-// loadClone sends a trial clone samples. If its parent was rehearsed, it reports how much of the parent's code the clone compiled again.
-func (w *warmup) loadClone(clone *instance, samples int, rehearsed bool) error {
-	load, before := workload{rehearses: rehearsed}, clone.cell.CompiledBytes()
-	if _, err := load.send(clone, w.fn.Lanes(), samples, weighingLimit); err != nil || !rehearsed {
-		return err
+// loadClone sends a trial clone samples. If its parent was rehearsed, it reports how much the clone still had to compile.
+func (w *warmup) loadClone(clone *instance, parent workload) error {
+	load := workload{rehearses: parent.rehearses}
+	_, err := load.send(clone, w.fn.Lanes(), min(weighedRequests, parent.answered-1), weighingLimit)
+	if err == nil && parent.rehearses {
+		w.progress(fmt.Sprintf("the warm-up's %d requests left %d KB of compiled code; a trial clone's first %d added %d KB",
+			parent.answered, parent.compiled>>10, load.answered, max(clone.cell.CompiledBytes()-parent.compiled, 0)>>10))
 	}
-	w.progress(fmt.Sprintf("a trial clone began with %d KB of compiled code, and added %d KB in its first %d requests",
-		before>>10, max(clone.cell.CompiledBytes()-before, 0)>>10, load.answered))
-	return nil
+	return err
 }
 
 // A budget decides when a clone has too much memory of its own. What the deploy

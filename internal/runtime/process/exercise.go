@@ -34,6 +34,7 @@ type workload struct {
 	answered    int     // samples
 	calls       bool    // they called a host, and may have changed something there
 	rehearses   bool    // samples are sent by instance.rehearse
+	compiled    int64   // bytes of code, at the end
 	concurrency float64 // see runtime.Fit
 }
 
@@ -58,10 +59,11 @@ func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err err
 	} else if err != nil {
 		return load, err
 	}
+	load.compiled = p.cell.CompiledBytes()
 	if load.calls {
 		w.progress(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; "+
 			"warmup_requests sets that number", load.answered))
-		if p.cell.CompiledBytes() > 0 {
+		if load.compiled > 0 {
 			w.progress("so each clone will compile its code while it serves, at several times the cost. Make the sample harmless " +
 				"(it has the header Forktree-Sample: 1), and set repeat_samples: true under clone")
 		}
