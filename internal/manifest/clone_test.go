@@ -21,7 +21,7 @@ func TestOnlyAManifestThatAsksIsCloned(t *testing.T) {
 		"min: 2\nclone: true":     {Cloning{Mode: CloneOn}, 2},
 		"stale_hosts: [a]":        {Cloning{}, 1},
 		"clone: {max_age: never}": {Cloning{Mode: CloneOn}, 0},
-		"clone:\n  warmup_hosts: [db:5432, orders_db]\n  max_age: 1h": {Cloning{CloneOn, []string{"db:5432", "orders_db"}, time.Hour}, 0},
+		"clone:\n  warmup_hosts: [db:5432, orders_db]\n  max_age: 1h": {Cloning{CloneOn, []string{"db:5432", "orders_db"}, time.Hour, false}, 0},
 	} {
 		f, err := Parse("m", []byte("name: f\n"+text))
 		if err != nil || !reflect.DeepEqual(f.Clone, want.cloning) || f.Min != want.min {
@@ -57,5 +57,17 @@ func TestFunctionStoredBeforeTheKeyIsClonedAndNeverExpires(t *testing.T) {
 	}
 	if _, expires := f.Expiry(); !f.Cloned() || expires || !reflect.DeepEqual(f.Clone.WarmupHosts, []string{"b", "c"}) {
 		t.Errorf("got %+v", f.Clone)
+	}
+}
+
+func TestOnlyServersMayRepeatSamplesOrPassFourGigabytes(t *testing.T) {
+	const server = "runtime: process\ncommand: [a]\nport: 8080\nready: /\n"
+	for _, line := range []string{"clone: {repeat_samples: true}", "memory_limit_mb: 16384"} {
+		if _, err := Parse("m", []byte("name: f\n"+server+line)); err != nil {
+			t.Error(err)
+		}
+		if _, err := Parse("m", []byte("name: f\n"+line)); err == nil {
+			t.Errorf("a Go function may have %s", line)
+		}
 	}
 }

@@ -38,7 +38,7 @@ func TestOneRefusalListsEveryChangeAndOneLineForEachKey(t *testing.T) {
 	}
 	fn = pasted(t, err)
 	if got := fmt.Sprint(fn.Clone, fn.BackgroundHosts, fn.SharedGenerators); got !=
-		"{on [db:5432 pay.example] 1h0m0s} [db:5432] [old xid ulid]" {
+		"{on [db:5432 pay.example] 1h0m0s false} [db:5432] [old xid ulid]" {
 		t.Errorf("its lines give %s", got)
 	}
 	if Join(nil, nil) != nil || Join(cause).Error() != cause.Error() {
@@ -50,9 +50,9 @@ func TestWarmUpMayCallOnlyItsHosts(t *testing.T) {
 	calls := []Call{{To: "a.example:443"}, {To: "ORDERS", Database: true, Idle: true}, {To: ""}}
 	for clone, want := range map[string]string{
 		"{warmup_hosts: ['*.example', ORDERS], max_age: 1h}": "",
-		"{warmup_hosts: ['*.example'], max_age: never}":      "{on [*.example ORDERS] 0s}",
-		"{warmup_hosts: ['a.example:80'], max_age: 5m}":      "{on [a.example:80 a.example ORDERS] 5m0s}",
-		"true": "{on [a.example ORDERS] 1h0m0s}",
+		"{warmup_hosts: ['*.example'], max_age: never}":      "{on [*.example ORDERS] 0s false}",
+		"{warmup_hosts: ['a.example:80'], max_age: 5m}":      "{on [a.example:80 a.example ORDERS] 5m0s false}",
+		"true": "{on [a.example ORDERS] 1h0m0s false}",
 	} {
 		fn, err := manifest.Parse("", []byte("name: shop\nclone: "+clone))
 		if err != nil {
