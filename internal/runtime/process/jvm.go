@@ -18,10 +18,10 @@ import (
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// parentJVMOptions go before the manifest's own, which win. The listener is for dropGarbage. A generator's renewal is a branch
-// that the parent never takes, so each clone would throw away every method into which it had been
-// inlined. See journal/decisions/keeping-compiled-code.md.
-const parentJVMOptions = "-XX:+StartAttachListener -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,forktree.Generators::*"
+// parentJVMOptions go before the manifest's own, which win. The listener is for dropGarbage. With the trap limits, HotSpot
+// also compiles the branches that the parent never took, as buyers and a generator's renewal do. That slows pure
+// computing by up to 80%, but each clone would otherwise compile for seconds. See journal/decisions/keeping-compiled-code.md.
+const parentJVMOptions = "-XX:+StartAttachListener -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
 
 const (
 	// uncommitDelay outlasts the 100 ms for which G1 keeps the regions that it has given up.
