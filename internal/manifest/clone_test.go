@@ -42,7 +42,7 @@ func TestMistakesUnderCloneNameTheirLine(t *testing.T) {
 		"clone:\n  max_age: 0s":       "m:3: clone.max_age: must be a time",
 		"clone:\n  max_age: 60":       "m:3: clone.max_age: must be a time",
 		"clone:\n  max_age: 10ms":     "m:3: clone.max_age: must be from 1s",
-		"clone:\n  maxage: 1h":        "m:3: clone.maxage: unknown key; use one of max_age, warmup_hosts",
+		"clone:\n  maxage: 1h":        "m:3: clone.maxage: unknown key; use one of max_age, repeat_samples, warmup_hosts",
 	} {
 		if _, err := Parse("m", []byte("name: f\n"+text)); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)

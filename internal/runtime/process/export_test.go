@@ -43,8 +43,8 @@ func IsClone(of runtime.Instance) bool {
 
 // StopConnectionsAging keeps an instance's connections however slow the test is. It must not have had a request yet.
 func StopConnectionsAging(of runtime.Instance) {
-	if replica, ok := of.(struct{ runtime.Instance }); ok {
-		of = replica.Instance
+	if r, ok := of.(replica); ok {
+		of = r.Instance
 	}
 	now := time.Now()
 	of.(*instance).kept.now = func() time.Time { return now }
