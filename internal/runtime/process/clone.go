@@ -36,7 +36,12 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
 	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files, premaps: img.IsQuickToMap()}
 	if spec.Hold != nil {
-		b.hold = func() error { return cmp.Or(spec.Hold(in.gone), t.secrets.rotate(r.secrets)) }
+		b.hold = func() error {
+			if !t.hadSpare.Swap(true) {
+				t.image.readAhead(ctx, in.cell, b.hot)
+			}
+			return cmp.Or(spec.Hold(in.gone), t.secrets.rotate(r.secrets))
+		}
 	}
 	reloads := preflight.FollowReloads(&in.fn)
 	if reloads != nil {

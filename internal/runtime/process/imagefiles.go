@@ -41,6 +41,8 @@ type savedImage struct {
 	Copies     [][]warden.Path
 	ReadOnly   []string
 	StopSignal unix.Signal
+
+	index rootfs.Index // once it is mounted
 }
 
 // save puts the files, with the stopped parent's changes, after its pages. It leaves in
@@ -54,7 +56,10 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
 	inodes, copies := planCopies(parent, held, warn)
-	saved := savedImage{c.start, c.original.Size(), rootfs.InodeShift, inodes, copies, slices.Sorted(maps.Values(c.volumes)), c.stopSignal()}
+	saved := savedImage{
+		Start: c.start, BundleBytes: c.original.Size(), InodeShift: rootfs.InodeShift,
+		Inodes: inodes, Copies: copies, ReadOnly: slices.Sorted(maps.Values(c.volumes)), StopSignal: c.stopSignal(),
+	}
 	return errors.Join(writeJSON(j.Root, savedImagePath, saved), j.Root.WriteFile(indexPath, c.index, 0o600))
 }
 
@@ -73,7 +78,24 @@ func (s *savedImage) mount(j *jail.Jail, memory io.ReaderAt) error {
 	if err := errors.Join(err, j.Root.Remove(indexPath)); err != nil {
 		return err
 	}
+	s.index = index
 	return rootfs.Serve(index, s.InodeShift, io.NewSectionReader(memory, s.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
+}
+
+// readAhead has a cell read what the deploy's trial clones did of the files, which a node's first clone would wait for.
+func (s *savedImage) readAhead(ctx context.Context, cell *jail.Cell, hot func(chunk int) bool) {
+	if s.index == nil {
+		return
+	}
+	var parts []warden.FilePart
+	s.index.EachPart(func(chunk int, name string, offset, size int64) {
+		if hot(int(s.Start/snapshot.ChunkSize) + chunk) {
+			parts = append(parts, warden.FilePart{Name: warden.Path(name), Offset: offset, Size: size})
+		}
+	})
+	if len(parts) > 0 {
+		_, _ = cell.Run(ctx, warden.Order{ReadAhead: parts}) // fails only if the cell is gone
+	}
 }
 
 // An imageReader reads an image's memory, and waits for chunks that have not come.

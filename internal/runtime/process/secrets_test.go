@@ -213,3 +213,23 @@ func TestRequestSeesASecretWhoseFileWasNotReplacedInTime(t *testing.T) {
 	v.mu.Unlock()
 	expect(t, in, `answer = key()`, second)
 }
+
+func TestSparesWakeToTodaysSecretAndTheirOwnRandomNumbers(t *testing.T) {
+	t.Parallel()
+	v, rotated := newVault(map[string]string{"key": rand.Text()}), rand.Text()
+	s, err := v.warm(t, "import random; random.random()", func(fn *manifest.Function) { fn.Secrets = []string{"key"} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	img := s.whole()
+	wakeOne, wakeOther := s.spare(img), s.spare(img)
+	v.set("key", rotated)
+	one, other := wakeOne(), wakeOther()
+	expect(t, one, `answer = open("/run/secrets/key").read(); print(answer, "was read", flush=True)`, rotated)
+	if strings.Contains(v.awaitLine(t, "was read"), rotated) {
+		t.Error("the new value is in its output")
+	}
+	if draw := python("import random; answer = random.random()"); ask(t, one, draw) == ask(t, other, draw) {
+		t.Error("both drew the same number")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
@@ -38,6 +39,7 @@ type template struct {
 	platform   platform   // a trial clone's has only Reconnects
 	secrets    *secretFiles
 	names      []string
+	hadSpare   atomic.Bool
 }
 
 // template returns the image's, which lasts as long as the image does. The

@@ -61,6 +61,8 @@ type Order struct {
 	Inspect bool
 	// Measure starts no program, but asks for Reply.Usage.
 	Measure bool
+	// ReadAhead starts no program, but has those parts cached.
+	ReadAhead []FilePart
 	// EndWarmup starts no program, but takes ReplicaWarmup away and applies a replica's ReadOnly.
 	EndWarmup bool
 
@@ -195,6 +197,11 @@ func run(replies *json.Encoder) error {
 					reply.Error = failure.Error()
 				}
 				err = replies.Encode(reply)
+				break
+			}
+			if len(order.ReadAhead) > 0 {
+				readAhead(order.ReadAhead)
+				err = replies.Encode(Reply{})
 				break
 			}
 			if order.Inspect {
