@@ -100,3 +100,11 @@ func TestNoTierIsFilledWhileASpikeIsOn(t *testing.T) {
 		t.Errorf("a copy was ordered %v after the surge", waited)
 	}
 }
+
+func TestASitesOnlyInstanceGoesToTheEmptiestHolder(t *testing.T) {
+	p, in := tieredSite(plan.Hold{Instances: 1}, map[string]plan.Local{"a0": holder, "a1": holder})
+	in.Nodes[0].Heat.FreeRoom = 4
+	if orders := p.Step(in).Orders; orders[0][0].Instances != 0 || orders[1][0].Instances != 1 {
+		t.Errorf("the half-full node gets %d, and the empty one %d", orders[0][0].Instances, orders[1][0].Instances)
+	}
+}

@@ -61,7 +61,8 @@ func (s *survey) assignInstances() {
 	// Those that already run more keep the odd instance. One that is starting must not take the place of a node's last.
 	nodes := s.where((*surveyed).equipped)
 	slices.SortStableFunc(nodes, func(a, b *surveyed) int {
-		return cmp.Or(cmp.Compare(min(b.Ready, 1), min(a.Ready, 1)), cmp.Compare(b.Live, a.Live))
+		emptier := cmp.Compare(b.Heat.FreeRoom, a.Heat.FreeRoom) // or every function's next spike would start on one node
+		return cmp.Or(cmp.Compare(min(b.Ready, 1), min(a.Ready, 1)), cmp.Compare(b.Live, a.Live), emptier)
 	})
 	raise := func(total int, limit func(*surveyed) int) {
 		claims := make([]share.Claim, len(nodes))
