@@ -5,7 +5,6 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/standby"
-	"github.com/forktree/forktree/internal/plan/tuning"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -30,15 +29,14 @@ func (s *survey) loads(n *surveyed) bool { return n.cached() && s.predict(n).Fro
 // orderLoads gives their orders to the joiners that load, and returns the others.
 func (s *survey) orderLoads(joiners []joiner) (others []joiner) {
 	for _, j := range joiners {
-		p := s.predict(j.surveyed)
-		if !p.FromDisk {
+		if !s.loads(j.surveyed) {
 			others = append(others, j)
 			continue
 		}
 		feed := s.policy.Feed(s.feedFrom(s.wholeHolders(j.surveyed, nil), j.surveyed), s.fn.Publishers)
 		feed.DiskFirst = true
 		mode := s.policy.Mode(plan.ModeFacts{NearParent: true, FreeSlots: true, Serving: j.Serving})
-		if mode.Eager || mode.Lazy && p.Link >= tuning.LazyLoad {
+		if mode.Lazy {
 			feed.Lazy, feed.Eager = feed.Parents()[:1], mode.Eager
 		}
 		j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed}

@@ -94,8 +94,6 @@ const (
 	StandbyCalm = 3 * time.Second
 	// SpikeShare is the share of a site's room that demand must want, within Horizon of a surge, for standby copies to stop.
 	SpikeShare = 0.25
-	// LazyLoad is the shortest load from a disk cache during which clones may start. They need the memory cleared first.
-	LazyLoad = 600 * time.Millisecond
 	// CacheCalm is how long after a surge no cached copy makes way for another, unless that is the site's first. The
 	// one is gone before the other is whole, and the next surge would stop the exchange halfway.
 	CacheCalm = time.Minute
