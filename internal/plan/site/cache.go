@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/standby"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -25,6 +26,10 @@ func (s *survey) mayLoad(n *surveyed) bool { return n.cached() && s.hold.Mode ==
 
 // loads says that the node takes the image from its own disk, or would.
 func (s *survey) loads(n *surveyed) bool { return n.cached() && s.predict(n).FromDisk }
+
+func onlyLoads(all []heat.Prediction) []heat.Prediction {
+	return slices.DeleteFunc(slices.Clone(all), func(p heat.Prediction) bool { return !p.FromDisk })
+}
 
 // orderLoads gives their orders to the joiners that load, and returns the others.
 func (s *survey) orderLoads(joiners []joiner) (others []joiner) {

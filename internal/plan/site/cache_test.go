@@ -74,6 +74,16 @@ func TestTheQuickestTierIsChosen(t *testing.T) {
 	}
 }
 
+func TestOnSharedCoresALoadGoesFirstAndOthersWaitForIt(t *testing.T) {
+	p, in := tieredSite(plan.Hold{Instances: 30}, map[string]plan.Local{"a0": holder, "a1": {}, "a2": cacher, "a3": cacher})
+	for i, n := range in.Nodes {
+		n.Heat.Cores, n.Heat.Neighbours, n.Heat.FreeRoom = 8, 15, 8-2*max(0, i-1)
+	}
+	if got := fetches(p, in); got != "a2 loads" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestNoTierIsFilledWhileASpikeIsOn(t *testing.T) {
 	p, in := tieredSite(plan.Hold{}, map[string]plan.Local{"a0": holder, "a1": holder})
 	var meter demand.Meter

@@ -80,10 +80,11 @@ func (c *choice) join(ranked []heat.Prediction, why string) {
 // meet adds the node that saves the most, for as long as one is worth a copy and fewer
 // than atOnce are running.
 func (c *choice) meet(instances float64, why string, atOnce int) {
-	for {
+	for c.inWave() < c.waveSize() {
 		worthwhile := c.supply.Worthwhile(c.free, instances)
-		if c.running >= atOnce || c.inWave() >= c.waveSize() { // a load from a node's own disk slows no copy
-			worthwhile = slices.DeleteFunc(worthwhile, func(p heat.Prediction) bool { return !p.FromDisk })
+		// A load from a node's own disk goes first, and takes nothing from any parent.
+		if loads := onlyLoads(worthwhile); len(loads) > 0 || c.running >= atOnce {
+			worthwhile = loads
 		}
 		if len(worthwhile) == 0 {
 			return
