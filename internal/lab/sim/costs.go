@@ -259,11 +259,11 @@ func (c Costs) For(runtime scenario.Runtime) Costs {
 	switch runtime {
 	case scenario.RuntimeNode:
 		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 55*ms, 75*ms, 1500*us, 800*us
-		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 70, 240, 1, 450, 14*ms
+		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 70, 240, 1, 450, 9*ms
 		c.PatchShare = 0.045
 	case scenario.RuntimeJava:
-		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 130*ms, 155*ms, 2500*us, 900*us
-		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 130, 420, 4, 600, 26*ms
+		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 120*ms, 150*ms, 2500*us, 900*us
+		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks, c.Wake = 130, 420, 4, 600, 20*ms
 		c.PatchShare = 0.053
 	default:
 		return c

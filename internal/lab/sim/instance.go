@@ -20,6 +20,7 @@ type instance struct {
 	snapshot     *snapshot
 	image        *image
 	started      time.Duration
+	saved        time.Duration // of its start, by having been a spare
 	wholeAtBirth bool
 
 	ready, killed bool
@@ -63,7 +64,7 @@ func (d *deployment) fork() {
 		d.firstAt = d.now
 	}
 	d.instances = append(d.instances, in)
-	wait := d.wakeSpare(in.image)
+	wait, saved := d.wakeSpare(in.image)
 	d.admitInstance(d.fn)
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceStarted, Instance: in.id, Mode: in.mode})
 	if in.image == nil {
@@ -71,8 +72,9 @@ func (d *deployment) fork() {
 		return
 	}
 	in.image.pins++
+	in.wholeAtBirth, in.saved = in.image.whole, saved
 	if wait == 0 {
-		wait, in.wholeAtBirth = d.cloneTime(), in.image.whole
+		wait = d.cloneTime()
 	}
 	d.after(wait, func() {
 		if !in.killed {
@@ -255,7 +257,7 @@ func (in *instance) admit(sample time.Duration) {
 	if d.ready == 1 {
 		d.firstAt = d.now
 	}
-	d.sizer.Started(took, sample, in.wholeAtBirth)
+	d.sizer.Started(took+in.saved, sample, in.wholeAtBirth)
 	if in.withdrawn != "" {
 		in.retire(in.withdrawn)
 	} else if in.held = d.mustWait(in); in.held {

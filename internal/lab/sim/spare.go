@@ -8,8 +8,8 @@ import (
 
 // A spare is a pool's next clone, restored ahead. Unlike a real one, it is gone as soon as it is given up.
 type spare struct {
-	image    *image
-	frozenAt time.Duration
+	image            *image
+	madeAt, frozenAt time.Duration
 }
 
 func (d *deployment) tendSpare() {
@@ -25,7 +25,7 @@ func (d *deployment) tendSpare() {
 		d.dropSpare()
 	}
 	if d.spare == nil && img != nil && d.spares < d.freeRoom {
-		d.spare = &spare{img, d.now + d.cloneTime() - d.fn.costs.Wake}
+		d.spare = &spare{img, d.now, d.now + d.cloneTime() - d.fn.costs.Wake}
 		d.spares++
 		d.admitInstance(d.fn)
 	}
@@ -40,8 +40,8 @@ func (d *deployment) dropSpare() {
 }
 
 // wakeSpare is for an instance that has just taken its room, and is not counted yet. It returns
-// the time until that can run its sample, or 0 if there is no spare of its image.
-func (d *deployment) wakeSpare(img *image) time.Duration {
+// the time until that can run its sample, or 0 if there is no spare of its image, and the time that was saved.
+func (d *deployment) wakeSpare(img *image) (wait, saved time.Duration) {
 	s := d.spare
 	d.lastFork = d.now
 	d.dropSpare()
@@ -49,7 +49,7 @@ func (d *deployment) wakeSpare(img *image) time.Duration {
 		d.deployments[i].dropSpare()
 	}
 	if s == nil || s.image != img {
-		return 0
+		return 0, 0
 	}
-	return max(0, s.frozenAt-d.now) + d.fn.costs.Wake + d.compute(d.machine, 0, forkWakes)
+	return max(0, s.frozenAt-d.now) + d.fn.costs.Wake + d.compute(d.machine, 0, forkWakes), min(d.now, s.frozenAt) - s.madeAt
 }

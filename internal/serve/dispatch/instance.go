@@ -53,7 +53,8 @@ type instance struct {
 	privateBytes int64 // the most memory that it may gather beside the image
 	growth       pool.Growth
 	process      runtime.Instance
-	ahead        *spare // set from the beginning, if it is or was one
+	saved        time.Duration // of its start, by having been a spare
+	ahead        *spare        // set from the beginning, if it is or was one
 	whole        <-chan struct{}
 	lanes        int     // requests that it can have at once
 	concurrency  float64 // how many of those it really works on at once
@@ -281,7 +282,7 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 		p.firstAt = time.Now()
 	}
 	p.failure, p.backoff = "", 0
-	p.sizer.Started(took, sample, wholeAtBirth && in.ahead == nil) // the next fork may find no spare
+	p.sizer.Started(took+in.saved, sample, wholeAtBirth) // the next fork may find no spare
 	if !p.isCanary(in) {
 		p.forkedFor = in.snapshot
 	}

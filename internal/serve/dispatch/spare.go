@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -17,7 +18,8 @@ import (
 // has. The node goes on reporting those as free, since it ends the spare for whoever wants them.
 type spare struct {
 	*instance
-	source *Source // under the pool's lock
+	source           *Source // under the pool's lock, as are the next
+	madeAt, frozenAt time.Time
 
 	ctx    context.Context // that of its start, which ends if it is given up
 	cancel context.CancelCauseFunc
@@ -70,7 +72,7 @@ func (p *Pool) makeSpare() {
 		p.spareAt = time.Now().Add(minBackoff)
 		return
 	}
-	p.spare, s.ahead = s, s
+	p.spare, s.ahead, s.madeAt = s, s, time.Now()
 	s.limit = time.AfterFunc(startLimit, func() { s.cancel(context.DeadlineExceeded) })
 	fn := p.source.Function
 	p.lives.Go(func() {
@@ -85,6 +87,9 @@ func (p *Pool) holdSpare(s *spare, img *image.Image, unpin *func()) func(<-chan 
 	return func(gone <-chan struct{}) error {
 		(*unpin)()
 		*unpin = func() {}
+		p.mu.Lock()
+		s.frozenAt = time.Now()
+		p.mu.Unlock()
 		if err := s.await(gone); err != nil {
 			return err
 		}
@@ -119,7 +124,7 @@ func (p *Pool) wakeSpare(source Source) *instance {
 	if s == nil || source.Cold || p.wantsTrace(source) || !s.follows(&source) || !p.node.spares.claim(s) {
 		return nil
 	}
-	p.spare = nil
+	p.spare, s.saved = nil, cmp.Or(s.frozenAt, time.Now()).Sub(s.madeAt)
 	close(s.woken)
 	return s.instance
 }

@@ -172,6 +172,9 @@ func TestIdleHolderKeepsASpareOnlyWhileTheFunctionRunsAndPinsNoImage(t *testing.
 				t.Errorf("after step %d the image has %d pins", i, pins.Load())
 			}
 		}
+		if took := p.Status().StartTime; took < restoreTime/2 {
+			t.Errorf("it expects a fork that finds no spare to take %v", took)
+		}
 	})
 }
 
