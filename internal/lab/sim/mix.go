@@ -58,7 +58,7 @@ func (d *deployment) reconcileMix(want int) {
 
 func (d *deployment) changeMix(want int) {
 	mix := pool.Mix{Live: len(d.instances), Limit: d.allowed(), Failing: d.now < d.forkAt || !d.source.whole}
-	mix.Cold = d.cold
+	mix.Cold, mix.CostlyForks = d.cold, d.sizer.CostlyForks
 	for _, in := range d.instances {
 		switch current := in.snapshot == d.source.snapshot; {
 		case in.retiredFor != "":

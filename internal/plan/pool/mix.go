@@ -19,6 +19,7 @@ type Mix struct {
 	Limit        int
 	Failing      bool // the last fork failed
 	Cold         bool // the successors are replicas
+	CostlyForks  bool // they are clones that take much of a core to start and to come up to speed
 
 	// CanaryIdle says that requests wait beside a canary that has had its share.
 	CanaryIdle bool
@@ -35,6 +36,10 @@ func (m Mix) Next(want int) (c Change) {
 	main, canary := m.shares(want)
 	free := max(0, m.Limit-m.Live)
 	c.Main = min(main-m.Main.total(), free)
+	if m.CostlyForks && !m.Cold && m.Percent == 0 {
+		// Every node has the image at about the same time. Replacing all at once would take the cores from the requests.
+		c.Main = min(c.Main, max(0, main+1-m.Outdated-m.Main.total()))
+	}
 	c.Canary = min(canary-m.Canary.total(), free-max(0, c.Main))
 
 	// What the other revisions cannot carry yet stays where it is.

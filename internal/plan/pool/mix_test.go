@@ -82,3 +82,22 @@ func TestIdleCanaryYieldsItsRightToAQueueAndComesBack(t *testing.T) {
 		}
 	}
 }
+
+func TestCostlyClonesAreReplacedOneAtATimeButGrowAtOnce(t *testing.T) {
+	for _, c := range []struct {
+		main           Group
+		outdated, want int
+		next           Change
+	}{
+		{Group{}, 4, 4, Change{Main: 1}},
+		{Group{Starting: 1}, 4, 4, Change{}},
+		{Group{Open: 1}, 4, 4, Change{Outdated: -1}},
+		{Group{Open: 1}, 3, 4, Change{Main: 1}},
+		{Group{}, 4, 7, Change{Main: 4}},
+	} {
+		m := Mix{Main: c.main, Outdated: c.outdated, Live: c.main.total() + c.outdated, Limit: 8, CostlyForks: true}
+		if got := m.Next(c.want); got != c.next {
+			t.Errorf("%+v: got %+v", c, got)
+		}
+	}
+}

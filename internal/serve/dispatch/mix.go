@@ -98,7 +98,7 @@ func (p *Pool) changeMix(want int) {
 	isMain := func(in *instance) bool { return in.snapshot == p.source.Snapshot }
 	now := time.Now()
 	mix := pool.Mix{Live: len(p.instances), Limit: p.allowed(), Failing: now.Before(p.forkAt) || !p.source.Whole}
-	mix.Cold = p.source.Cold
+	mix.Cold, mix.CostlyForks = p.source.Cold, p.source.CostlyForks
 	if p.split() && now.After(p.canaryAt) {
 		mix.Percent = p.turns.Percent
 	}
