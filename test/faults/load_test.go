@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -168,6 +169,13 @@ func TestScalesInToMinAndToZeroAndBackUnderCurlAndWrk(t *testing.T) {
 	var rushes []time.Time
 	for _, least = range []int{2, 0} {
 		snapshot := tr.Deploy(checkout).Snapshot
+		clustertest.Eventually(t, func() error { // as `forktree deploy` waits, since an idle node may clone the old image until then
+			list, err := tr.Client().Revisions(t.Context(), checkout)
+			if err != nil || len(list.Laggards) > 0 || len(list.Revisions) == 0 || list.Revisions[0].Snapshot != snapshot {
+				return fmt.Errorf("the nodes have not followed the deploy: %v (%v)", list, err)
+			}
+			return nil
+		})
 		tr.AwaitInstances(checkout, least)
 		for range 2 {
 			if out := run(curl, "--silent", "--include", "--noproxy", "*", "--data", order, url); !strings.Contains(out, "Forktree-Snapshot: "+snapshot) {
