@@ -244,9 +244,11 @@ func fitsOnLines(r abi.Request) bool {
 
 // appendRequest tells the server to read no further one if it is the last.
 func appendRequest(dst []byte, r abi.Request, last bool) []byte {
-	dst = fmt.Appendf(dst, "%s %s HTTP/1.1\r\nHost: %s\r\n", r.Method, r.URI, cmp.Or(r.Host, "function"))
+	for _, part := range [...]string{r.Method, " ", r.URI, " HTTP/1.1\r\nHost: ", cmp.Or(r.Host, "function"), "\r\n"} {
+		dst = append(dst, part...)
+	}
 	for _, f := range r.Header {
-		if name := http.CanonicalHeaderKey(f.Name); name != "Host" && name != "Expect" && !hop.Is(name) {
+		if !strings.EqualFold(f.Name, "Host") && !strings.EqualFold(f.Name, "Expect") && !hop.Is(f.Name) {
 			dst = append(append(append(append(dst, f.Name...), ": "...), f.Value...), "\r\n"...)
 		}
 	}

@@ -217,6 +217,7 @@ func (in *instance) resume(ctx context.Context, t *template, b birth, r criu.Res
 	if b.whileStopped != nil {
 		b.whileStopped()
 	}
+	in.cell.GiveShortTurns()
 	_, err := in.cell.Run(ctx, warden.Order{Resume: true})
 	return err
 }

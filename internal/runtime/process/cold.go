@@ -165,6 +165,7 @@ func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (run
 	if err := in.startReplica(ctx, t, img); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
+	in.cell.GiveShortTurns() // its start was bulk work
 	b := newBudget(spec, platform{CopyBytes: p.Replica.Bytes, FilesWeighed: true})
 	b.grow = spec.Grow // what it writes is no copy of anything, so dirty_budget_mb is only the first reservation
 	go in.watch(img, b)

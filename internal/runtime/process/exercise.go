@@ -16,6 +16,8 @@ const (
 	// firstRound is in requests. Each later round is as long as all before it, up to longestRound. A shorter
 	// one could fall between two tiers of a compiler, and look like the end: HotSpot's are 5,000 calls apart.
 	firstRound, longestRound = 2000, 6000
+	// compilerRest is how long a compiler, which works in the background, may go on after a round.
+	compilerRest = 3 * time.Second
 	// settledBytes is how much compiled code each request of the last round may add. Some
 	// compilers never quite stop, and one that is at work adds hundreds.
 	settledBytes = 16
@@ -45,8 +47,7 @@ func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err err
 	load.concurrency = 1
 	defer p.kept.end() // a snapshot holds no connection
 	if w.fn.WarmupRequests > 0 {
-		load.rehearses = p.cell.CompiledBytes() > 0
-		_, err = load.send(p.instance, w.fn.Lanes(), max(w.fn.WarmupRequests, len(w.fn.WarmupSamples())), w.fn.WarmupTimeout)
+		err = w.sendCounted(ctx, p, &load)
 	} else {
 		err = w.awaitCompiler(ctx, p, &load)
 	}
@@ -71,6 +72,25 @@ func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err err
 	return load, nil
 }
 
+// sendCounted sends the manifest's warmup_requests. It lets a compiler catch up between rounds,
+// since HotSpot puts work off while its queue is long, and every clone would then do it.
+func (w *warmup) sendCounted(ctx context.Context, p parent, load *workload) error {
+	total, until := max(w.fn.WarmupRequests, len(w.fn.WarmupSamples())), time.Now().Add(w.fn.WarmupTimeout/2)
+	load.rehearses = p.cell.CompiledBytes() > 0
+	for load.answered < total {
+		if load.answered > 0 && load.rehearses && time.Now().Before(until) {
+			p.awaitRest(ctx, compilerRest)
+		}
+		round := min(total-load.answered, max(load.nextRound(), len(w.fn.WarmupSamples())))
+		if _, err := load.send(p.instance, w.fn.Lanes(), round, w.fn.WarmupTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (load *workload) nextRound() int { return min(max(load.answered, firstRound), longestRound) }
+
 // awaitCompiler sends samples until they lead to hardly any more compiled code, since every
 // clone would compile the rest at the height of a spike. A server that has no such
 // code gets each sample once, and so does one whose samples call a host, unless its manifest lets them repeat.
@@ -94,13 +114,13 @@ func (w *warmup) awaitCompiler(ctx context.Context, p parent, load *workload) er
 		}
 		load.rehearses = true
 		codeBefore, answeredBefore := code, load.answered
-		if _, err := load.send(p.instance, w.fn.Lanes(), min(max(load.answered, firstRound), longestRound), time.Until(until)); err != nil {
+		if _, err := load.send(p.instance, w.fn.Lanes(), load.nextRound(), time.Until(until)); err != nil {
 			return err
 		}
 		if p.log.soFar().total()-callsBefore > mostCalls && !w.fn.Clone.RepeatSamples {
 			break
 		}
-		p.awaitRest(ctx, time.Second) // compilers work in the background
+		p.awaitRest(ctx, min(compilerRest, time.Until(until)))
 		if code = p.cell.CompiledBytes(); code-codeBefore <= settledBytes*int64(load.answered-answeredBefore) {
 			break
 		}

@@ -21,7 +21,9 @@ import (
 // parentJVMOptions go before the manifest's own, which win. The listener is for dropGarbage. With the trap limits, HotSpot
 // also compiles the branches that the parent never took, as buyers and a generator's renewal do. That slows pure
 // computing by up to 80%, but each clone would otherwise compile for seconds. See journal/decisions/keeping-compiled-code.md.
-const parentJVMOptions = "-XX:+StartAttachListener -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"
+// dropGarbage leaves the heap 60% full, and at G1's usual 45% each clone would mark all of it after its first collection.
+const parentJVMOptions = "-XX:+StartAttachListener -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 " +
+	"-XX:InitiatingHeapOccupancyPercent=70"
 
 const (
 	// uncommitDelay outlasts the 100 ms for which G1 keeps the regions that it has given up.

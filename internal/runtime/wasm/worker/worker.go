@@ -19,6 +19,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/wasm/sandbox"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/sys/cores"
 )
 
 // Starting here, and not from main, spares every worker the initialisers of
@@ -90,7 +91,7 @@ func (w *worker) prepare() (err error) {
 	_ = os.WriteFile("/proc/self/comm", []byte(wire.WorkerName), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0) // die before the node does
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)             // sleep no longer than asked
-	askForShortTurns()
+	cores.GiveShortTurns(0)
 	go w.preempter.run()
 
 	if w.claims, err = wire.MapClaims(wire.ClaimsFD); err != nil {
@@ -198,15 +199,4 @@ func (w *worker) invoke(lane int) error {
 		return errors.New(handleExport + " returned without calling respond")
 	}
 	return w.sendResponse(lane, w.response)
-}
-
-// askForShortTurns lets a request take a core from bulk work as soon as it wakes,
-// where otherwise it would wait out that work's turn. Its share of the processor
-// stays the same. Kernels before 6.12 ignore it.
-func askForShortTurns() {
-	const turn = 400 * time.Microsecond // about what one request computes
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
-		attr.Runtime = uint64(turn)
-		_ = unix.SchedSetAttr(0, attr, 0)
-	}
 }
