@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
@@ -47,6 +51,8 @@ org.apache.catalina.startup.Tomcat.addServlet(tomcat.addContext("", null), "port
 tomcat.start();
 tomcat.getServer().await();`
 )
+
+var jettyJars = []string{"jetty9-server", "jetty9-http", "jetty9-io", "jetty9-util", "servlet-api"}
 
 var portInJetty = `var server = new org.eclipse.jetty.server.Server(8080);
 server.setHandler(new org.eclipse.jetty.server.handler.AbstractHandler() {
@@ -93,7 +99,7 @@ func TestUnchangedServersKeepTheirConnections(t *testing.T) {
 		"node": func(t *testing.T) (manifest.Function, []byte) { return inNode(t, portInNode) },
 		"jdk":  func(t *testing.T) (manifest.Function, []byte) { return inJava(t, portInJDK, "java.io") },
 		"jetty": func(t *testing.T) (manifest.Function, []byte) {
-			return inJava(t, portInJetty, "javax.servlet.http", "jetty9-server", "jetty9-http", "jetty9-io", "jetty9-util", "servlet-api")
+			return inJava(t, portInJetty, "javax.servlet.http", jettyJars...)
 		},
 		"tomcat": func(t *testing.T) (manifest.Function, []byte) {
 			return inJava(t, portInTomcat, "jakarta.servlet.http", "tomcat10-embed-core", "jakarta-annotation-api")
@@ -160,6 +166,99 @@ func TestAnswerThatNodeWritesByHandReachesNoOtherBuyer(t *testing.T) {
 		t.Errorf("the next buyer got %q, %v", raw, err)
 	}
 	ask(t, in, request("GET", "/", ""))
+}
+
+// Each handler keeps its way of answering, and the next request has that write again, in the middle of its own answer.
+func TestLateWriteOfAnEarlierHandlerIsNoPartOfTheNextAnswer(t *testing.T) {
+	check := func(t *testing.T, fn manifest.Function, artifact []byte, mayFail bool) {
+		s := packaged(t, fn, artifact)
+		in := s.replica(s.whole())
+		process.StopConnectionsAging(in)
+		ask(t, in, request("POST", "/", "unread"))
+		raw, err := in.Invoke(t.Context(), nil, request("GET", "/next", ""))
+		got, _ := abi.ParseResponse(raw)
+		if failed := mayFail && errors.Is(err, runtime.ErrBadResponse); !failed && string(got.Body) != "yours" {
+			t.Errorf("the next buyer got %q, %v", got.Body, err)
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"node": func(t *testing.T) {
+			fn, artifact := inNode(t, `let earlier;
+require('http').createServer((request, response) => {
+  response.writeHead(200, { 'Content-Length': 5 }).flushHeaders();
+  if (request.url === '/next') earlier.write('other');
+  earlier = request.socket;
+  response.end('yours');
+}).listen(8080);`)
+			check(t, fn, artifact, true)
+		},
+		"jetty": func(t *testing.T) {
+			fn, artifact := inJava(t, `var server = new org.eclipse.jetty.server.Server(8080);
+server.setHandler(new org.eclipse.jetty.server.handler.AbstractHandler() {
+  volatile java.io.OutputStream earlier;
+  public void handle(String path, org.eclipse.jetty.server.Request base, HttpServletRequest request, HttpServletResponse response)
+      throws java.io.IOException {
+    if (path.equals("/next")) try { earlier.write("other".getBytes()); earlier.flush(); } catch (java.io.IOException e) {}
+    earlier = response.getOutputStream();
+    earlier.write("yours".getBytes());
+    base.setHandled(true);
+  }
+});
+server.start();`, "javax.servlet.http", jettyJars...)
+			check(t, fn, artifact, false)
+		},
+	})
+}
+
+// Node.js runs its timers before it reads, so a request that arrives during a long computation would meet the idle timer first.
+func TestRequestThatWaitsForABusyNodeIsNotTakenForIdleness(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inNode(t, `const server = require('http').createServer((request, response) => {
+  if (request.url === '/then-compute') setTimeout(() => setImmediate(() => {
+    require('fs').writeFileSync('/tmp/computing', '');
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1500);
+  }), 5);
+  response.end(String(request.socket.remotePort));
+}).listen(8080);
+server.keepAliveTimeout = 100;`)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	process.StopConnectionsAging(in)
+	port := ask(t, in, request("GET", "/then-compute", ""))
+	for err := os.ErrNotExist; err != nil; _, err = os.Stat(fmt.Sprintf("/proc/%d/root/tmp/computing", in.PID())) {
+		time.Sleep(time.Millisecond)
+	}
+	if ask(t, in, request("GET", "/", "")) != port {
+		t.Error("the server closed the connection")
+	}
+}
+
+func TestSampleThatCallsAHostIsRepeatedOnlyIfTheManifestSaysSo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a compiler")
+	}
+	t.Parallel()
+	for repeat, told := range map[bool]string{false: "set repeat_samples: true", true: "a trial clone's first"} {
+		var calls atomic.Int64
+		provider := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { calls.Add(1) }))
+		t.Cleanup(provider.Close)
+		fn, artifact := inNode(t, `const http = require('http'), agent = new http.Agent({ keepAlive: true });
+http.createServer((request, response) => {
+  if (!request.headers['forktree-sample']) return response.end();
+  http.get('`+provider.URL+`', { agent }, (answer) => answer.pipe(response));
+}).listen(8080);`)
+		fn.AllowHosts, fn.WarmupRequests, fn.Clone.RepeatSamples = []string{provider.Listener.Addr().String()}, 0, repeat
+		warmsUpWithAllHosts(&fn)
+		var said strings.Builder
+		_, closer, err := newRuntime(t).Warm(t.Context(), fn, artifact, func(step string) { said.WriteString(step) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		closer.Close()
+		if calls.Load() > 500 != repeat || !strings.Contains(said.String(), told) {
+			t.Errorf("with repeat_samples %v the host got %d calls, and the deploy said: %s", repeat, calls.Load(), &said)
+		}
+	}
 }
 
 func TestWarmUpRehearsesWhatACloneMeets(t *testing.T) {

@@ -4,17 +4,44 @@
 const { ServerResponse } = require('http');
 
 const forktree = '169.254.7.1';
-const direct = Symbol('forktree');
-const storeHeader = ServerResponse.prototype._storeHeader;
+const direct = Symbol('forktree'); // a socket's first response, or false if its peer is not forktree
+const { _storeHeader: storeHeader, _writeRaw: writeRaw, _flushOutput: flushOutput } = ServerResponse.prototype;
 
 // Behind a proxy the id would vouch for the proxy's connection, which has answers of its own too.
-function isDirect(socket) {
+function isDirect(socket, response) {
   if (socket[direct] === undefined) {
-    socket[direct] = String(socket.remoteAddress).endsWith(forktree);
-    if (socket[direct]) leaveChildrenAlone();
+    socket[direct] = String(socket.remoteAddress).endsWith(forktree) && response;
+    if (socket[direct]) {
+      Object.assign(socket, { setTimeout: setTimeoutUnlessIdle, write: guardedWrite, end: guardedEnd });
+      leaveChildrenAlone();
+    }
   }
-  return socket[direct];
+  return Boolean(socket[direct]);
 }
+
+// Bytes that a program writes to the socket itself may be meant for an earlier request, so after
+// the first they end the connection. An empty answer with no id has forktree keep no other.
+let responseWrites = false;
+const ownRejection = /^HTTP\/1\.1 4\d\d [\w ]+\r\nConnection: close\r\n\r\n$/;
+const guarded = (name) => function (data, encoding, callback) {
+  const plain = Object.getPrototypeOf(this), current = this._httpMessage;
+  if (responseWrites || current === this[direct] || !data || typeof data === 'function' || ownRejection.test(data)) {
+    return plain[name].call(this, data, encoding, callback);
+  }
+  if (this.writable && !(current && current.headersSent)) plain.write.call(this, 'HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n');
+  this.destroy();
+  return plain[name].call(this, data, encoding, callback); // which fails as on any closed socket
+};
+const guardedWrite = guarded('write'), guardedEnd = guarded('end');
+
+const byResponse = (write) => function (data, encoding, callback, size) {
+  responseWrites = true;
+  try {
+    return write.call(this, data, encoding, callback, size);
+  } finally {
+    responseWrites = false;
+  }
+};
 
 // What a server starts may not be allowed to read this file.
 let inherited = true;
@@ -24,18 +51,18 @@ function leaveChildrenAlone() {
 }
 
 // Forktree closes idle connections itself. After a long computation, the server's timer would close one that has a request waiting.
-function stopIdleTimer() {
-  const { socket } = this.req;
-  if (socket && socket.timeout) socket.setTimeout(0);
+function setTimeoutUnlessIdle(millis, callback) {
+  const idle = !this._httpMessage && this.server && millis !== this.server.timeout;
+  return Object.getPrototypeOf(this).setTimeout.call(this, idle ? 0 : millis, callback);
 }
 
-if (storeHeader && !process.versions.bun && !process.versions.deno) {
+if (storeHeader && writeRaw && flushOutput && !process.versions.bun && !process.versions.deno) {
+  Object.assign(ServerResponse.prototype, { _writeRaw: byResponse(writeRaw), _flushOutput: byResponse(flushOutput) });
   ServerResponse.prototype._storeHeader = function (firstLine, headers) {
     const fields = this.req && this.req.rawHeaders;
     const socket = Array.isArray(fields) && (this.socket || this.req.socket);
     const at = socket ? fields.lastIndexOf('Forktree-Exchange') : -1;
-    if (at < 0 || !/^\w+$/.test(fields[at + 1]) || !isDirect(socket)) return storeHeader.call(this, firstLine, headers);
-    this.on('finish', stopIdleTimer);
+    if (at < 0 || !/^\w+$/.test(fields[at + 1]) || !isDirect(socket, this)) return storeHeader.call(this, firstLine, headers);
     return storeHeader.call(this, `${firstLine}Forktree-Answers: ${fields[at + 1]}\r\n`, headers);
   };
 }

@@ -8,7 +8,8 @@ import java.util.jar.JarFile;
 
 /** Patches HTTP servers as they are loaded, so that they call {@link Echo} before they write an answer's header. */
 final class Servers implements ClassFileTransformer {
-    private static final String JDK = "sun/net/httpserver/HttpExchangeImpl";
+    private static final String JDK = "sun/net/httpserver/HttpExchangeImpl", JETTY = "org/eclipse/jetty/server/HttpConnection",
+            JETTY_SEND = "send(Lorg/eclipse/jetty/http/MetaData$Response;ZLjava/nio/ByteBuffer;ZLorg/eclipse/jetty/util/Callback;)V";
 
     private final Instrumentation jvm;
 
@@ -26,9 +27,13 @@ final class Servers implements ClassFileTransformer {
             if (name.equals(JDK) && Servers.class.getClassLoader() != null) { // in a replica
                 jvm.appendToBootstrapClassLoaderSearch(new JarFile(Servers.class.getProtectionDomain().getCodeSource().getLocation().getPath()));
             }
-            Class.forName("forktree.Echo", false, loader); // not every loader lets its classes see the agent's
-            return patch.verified().apply(original);
-        } catch (IOException | ClassNotFoundException e) {
+            Class<?> echo = Class.forName("forktree.Echo", false, loader); // not every loader lets its classes see the agent's
+            byte[] patched = patch.verified().apply(original);
+            if (name.equals(JETTY)) {
+                echo.getMethod("renewsJettyOf", ClassLoader.class).invoke(null, loader);
+            }
+            return patched;
+        } catch (IOException | ReflectiveOperationException e) {
             return null; // each request gets a connection of its own
         }
     }
@@ -39,6 +44,9 @@ final class Servers implements ClassFileTransformer {
                 return new Patch().echoBefore("prepareResponse()V", "tomcat");
             case "org/eclipse/jetty/server/Response":
                 return new Patch().echoBefore("newResponseMetaData()Lorg/eclipse/jetty/http/MetaData$Response;", "jetty");
+            case JETTY:
+                return new Patch().echoBefore("onCompleted()V", "renewJetty").echoBefore("fillRequestBuffer()I", "checkJetty")
+                        .echoBefore("abort(Ljava/lang/Throwable;)V", "checkJetty").echoBefore(JETTY_SEND, "checkJetty");
             case JDK:
                 return new Patch().echoBefore("sendResponseHeaders(IJ)V", "jdk");
             default:
