@@ -97,3 +97,25 @@ So a lazy fork's loss tends to a sixth of a full one's on slow links, and to the
 
 With `working_set: 1` lazy forks cannot win. A request makes about 90 reads, each after the last. With half the image here and faults of 10 ms it waits 450 ms. It waits under 30 ms only once 97% has
 come, and even then a clone does a tenth of its work.
+
+## Near the end of a copy
+
+The last paragraph holds for fast links. On a slow one the last fifth of an image takes most of a second, and a near parent answers a fault in a few milliseconds.
+Clones now also start if they would be in time, and could give four answers before the image is whole. The stall may be a quarter of the deadline, where it was an eighth.
+And clones that cannot serve sooner are started 100 ms before the end, so that they are ready at it.
+
+| Simulated, one seed | `varied/slow-links-16` lost | `burst-16` lost, and ready |
+|---|---|---|
+| Before | 2.09% | 2.68%, 0.88 s |
+| Started ahead of the end | | 2.53%, 0.83 s |
+| and served near the end | 0.93% | |
+| and with a quarter of the deadline | 0.30% | |
+| `lazy-only` | 0.10% | |
+
+A third of the deadline made no clear difference in `one-show-16` or `orphans-16`.
+
+With a deadline of seconds the first version started clones on a third of an image, whose first answers would have come after the whole of it. Hence the four answers. Peers each make the
+same faults, so with a parent in another site the new starts wait for the last tenth, and requests for the last fiftieth.
+
+**Wrong guess.** We blamed those faults for the 1.30 to 1.47 images that entered a site in `TestImageEntersASiteOnce`, and so does the message of 032d5c32. But 1.30 remained, and was there before.
+A publisher's image had stopped keeping its compressed chunks, and sent them plain. With that mended it was 1.04 and 1.14.
