@@ -18,9 +18,11 @@ type wide struct {
 	keys        keys
 }
 
+type roundKeys [11][aes.BlockSize]byte
+
 // The assembly knows the layout of keys and of state.
 type keys struct {
-	rounds [11][aes.BlockSize]byte
+	rounds roundKeys
 	powers [GroupSize / aes.BlockSize]element // of the hash key, the highest first
 }
 
@@ -28,7 +30,7 @@ type keys struct {
 type state struct{ counter, hash [aes.BlockSize]byte }
 
 //go:noescape
-func expandKey(key *[KeySize]byte, k *keys)
+func expandKey(key *[KeySize]byte, rounds *roundKeys)
 
 // step adds size bytes of key stream to src, giving dst, and takes as many of hashed into
 // the hash. Each group of hashed is read before that of dst is written.
@@ -41,7 +43,7 @@ func widen(standard cipher.AEAD, block cipher.Block, key [KeySize]byte) cipher.A
 		return standard
 	}
 	w := &wide{AEAD: standard}
-	expandKey(&key, &w.keys)
+	expandKey(&key, &w.keys.rounds)
 	var h [aes.BlockSize]byte
 	block.Encrypt(h[:], h[:])
 	first := element{binary.BigEndian.Uint64(h[8:]), binary.BigEndian.Uint64(h[:8])}.timesX()

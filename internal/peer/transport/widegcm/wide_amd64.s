@@ -25,14 +25,14 @@ GLOBL modulus<>(SB), RODATA|NOPTR, $32
 	VPSLLDQ $8, X0, X2; \
 	VPXOR   X2, X0, X0; \
 	VPXOR   X1, X0, X0; \
-	VMOVDQU X0, (keys_rounds+16*n)(AX)
+	VMOVDQU X0, (16*n)(AX)
 
-// func expandKey(key *[KeySize]byte, k *keys)
+// func expandKey(key *[KeySize]byte, rounds *roundKeys)
 TEXT ·expandKey(SB), NOSPLIT, $0-16
 	MOVQ    key+0(FP), SI
-	MOVQ    k+8(FP), AX
+	MOVQ    rounds+8(FP), AX
 	VMOVDQU (SI), X0
-	VMOVDQU X0, keys_rounds(AX)
+	VMOVDQU X0, (AX)
 	NEXT_KEY(1, 0x01)
 	NEXT_KEY(2, 0x02)
 	NEXT_KEY(3, 0x04)
