@@ -31,7 +31,7 @@ being profiled, to 2.34.
 - **A window is refilled in eight lots,** where each run of four chunks had a packet of its own. And the model's sockets use Reno, since BBR paced again what the model had paced.
   Neither was measured by itself.
 - **A peer's stream has receivers in proportion to its share.** In `stadium-20` a lone copy took 0.63 to 0.69 s, and a pair 1.0 to 1.4, even with three holders.
-  Half of a pair's image went through one goroutine.
+  Half of a pair's image went through one goroutine. Afterwards a pair with one holder took 0.57 s, on twelve quiet cores of the Xeon.
 
 ## What was not
 
