@@ -3,6 +3,8 @@
 Test bed: one 32-core VM, shared with other work at a load average of 50 to 300, so only figures taken in turn can be compared. Linux 7.3, CRIU 3.17,
 OpenJDK 17, Node.js 20.
 
+[A later page](cheap-starts.md) has the kernel map the pages, and restores clones ahead.
+
 At 0.1's defaults a new clone of the Java checkout took 1,580 µs a request against the warm server's 357, and had 402 MB of its own after 1,000 requests. The Node.js
 checkout did better only by four flags, a library of its own and three lines of manifest.
 

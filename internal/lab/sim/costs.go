@@ -253,7 +253,7 @@ func (c Costs) validate() error {
 }
 
 // For returns the costs with those of an ordinary server's clones in place of WebAssembly's.
-// journal/decisions/fast-clones.md says where each figure was measured.
+// journal/decisions/fast-clones.md and cheap-starts.md say where each figure was measured.
 func (c Costs) For(runtime scenario.Runtime) Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	switch runtime {
