@@ -68,6 +68,16 @@ A spare counts as an instance for cost, so when to keep one is a trade. `onsale-
 
 None of those lost over 0.001%. A spare saves no CPU while a pool grows, since the next is restored at once.
 
+Real runs, one each, of a third of that scenario in Node.js: six nodes, a quota of 33 and 6,190 requests a second. Connections were reused, and the second wrong guess below was not yet put right.
+
+| | Lost | p99, ms | Cost | `clone_ms` |
+|---|---|---|---|---|
+| no spares | 0 | 113 | 1.79 | 106 |
+| spares | 0 | 84 | 1.92 | 43 |
+
+**Both miss a cost of 1.7,** since instances filled the quota for all of the peak, and spares added more than the simulator says. On busy cores a spare took 14 to about 60 ms, so **`clone_ms` misses 30 there.**
+No real run of the whole scenario, or in Java, compares the two.
+
 ## Wrong guesses
 
 - **Only nodes that run the function need a spare.** A node's first clone is its slowest, and comes when a spike begins. Idle holders now keep one while the function runs anywhere.
