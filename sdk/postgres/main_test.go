@@ -32,6 +32,14 @@ var (
 
 func TestMain(m *testing.M) {
 	identity = func() string { return fmt.Sprint(clones.Load()) }
+	endUnasked = func(database string, loan uint32) bool {
+		found, _ := lives.Load(database)
+		l := found.(*life)
+		if !l.warmup {
+			l.client.Load().End(loan)
+		}
+		return !l.warmup
+	}
 	callNode = func(ctx context.Context, _ host.Service, _ string, payload []byte) ([]byte, error) {
 		call, _ := abi.ParseSessionCall(payload)
 		found, _ := lives.Load(call.Database)
@@ -82,13 +90,14 @@ func newNode(t *testing.T, connections int) *node {
 type life struct {
 	*sql.DB
 	name   string
+	warmup bool
 	client atomic.Pointer[pgpool.Client]
 	mu     sync.Mutex
 	sent   string
 }
 
 func (n *node) start(release string, warmup bool) *life {
-	l := &life{name: fmt.Sprint("db", named.Add(1))}
+	l := &life{name: fmt.Sprint("db", named.Add(1)), warmup: warmup}
 	l.client.Store(n.pools.Client(&n.fn, release, warmup))
 	lives.Store(l.name, l)
 	l.DB = Open(l.name)

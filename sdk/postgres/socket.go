@@ -17,8 +17,18 @@ import (
 	"github.com/forktree/forktree/sdk/internal/host"
 )
 
-// callNode is replaced by tests.
-var callNode = host.Call
+// These are replaced by tests.
+var (
+	callNode = host.Call
+	// endUnasked reports false before a snapshot, where the node has a say.
+	endUnasked = func(_ string, loan uint32) bool {
+		if identity() == "" {
+			return false
+		}
+		host.GiveBack(loan)
+		return true
+	}
+)
 
 // lastLoan is in the snapshot, so no clone reuses the number of a loan that was
 // open then.
@@ -213,7 +223,7 @@ func (s *socket) giveBack() bool {
 
 // endLoan needs the lock.
 func (s *socket) endLoan() {
-	if s.loan != 0 && s.callGiveBack(s.loan) {
+	if s.loan != 0 && !endUnasked(s.database, s.loan) && s.callGiveBack(s.loan) {
 		s.locking = append(s.locking, s.loan)
 	}
 	s.loan = 0

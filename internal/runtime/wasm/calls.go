@@ -106,6 +106,11 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 	case kind == wire.Grown && len(message) == 8:
 		in.reserve(int64(binary.LittleEndian.Uint64(message)))
 		return nil
+	case kind == wire.GiveBack && len(message) == wire.NumberBytes:
+		if current.database != nil {
+			current.database.End(binary.LittleEndian.Uint32(message))
+		}
+		return nil
 	case kind == wire.Retire:
 		in.retire(in.quote(message))
 		return nil

@@ -16,3 +16,6 @@ func Initialising() bool { return false }
 
 // Borrower is always 0 outside forktree.
 func Borrower() uint32 { return 0 }
+
+// GiveBack does nothing outside forktree.
+func GiveBack(uint32) {}

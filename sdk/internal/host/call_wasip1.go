@@ -19,6 +19,11 @@ func startCall(id uint32, service Service, payload unsafe.Pointer, size, timeout
 //go:wasmimport forktree cancel
 func cancelCall(id uint32)
 
+// GiveBack ends a database loan that has no open call, and does not wait.
+//
+//go:wasmimport forktree give_back
+func GiveBack(loan uint32)
+
 //go:wasmimport forktree secret
 func askSecret(name string) int32
 

@@ -71,7 +71,7 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 	case call.Steps == abi.Greet:
 		return c.greet(ctx, call.Database)
 	case call.Steps == abi.GiveBack:
-		defer c.end(call.Loan)
+		defer c.End(call.Loan)
 		return c.noteLeftLock(call.Loan), nil
 	case call.Steps&abi.Borrow != 0:
 		if err := c.open(ctx, call); err != nil {
@@ -83,13 +83,13 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 		return nil, errNoLoan
 	}
 	defer l.calls.Done()
-	defer context.AfterFunc(ctx, func() { c.end(call.Loan) })()
+	defer context.AfterFunc(ctx, func() { c.End(call.Loan) })()
 	if c.tenant.warmup != nil && bytes.Contains(bytes.ToLower(call.Data), []byte("advisory_lock")) {
 		l.mayLock.Store(true)
 	}
 	answer, err := l.do(ctx, call)
 	if err != nil {
-		c.end(call.Loan)
+		c.End(call.Loan)
 	} else if call.Steps&abi.Receive != 0 && l.endsIfIdle() {
 		l.abandoned.Reset(c.tenant.idleLimit)
 	}
@@ -106,15 +106,12 @@ func (c *Client) greet(ctx context.Context, database string) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		pool.giveBack(s, untouched)
+		pool.giveBack(s)
 	}
 	return pool.lastGreeting(), nil
 }
 
 func (c *Client) borrow(ctx context.Context, pool *pool, wish claim) (*slot, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
 	// Half of a request's time is kept back, so that the guest can still say what went wrong.
 	limit := c.fn.Timeout / 2
 	if c.tenant.warmup != nil {
@@ -138,10 +135,10 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil || c.loans[call.Loan] != nil {
-		pool.giveBack(s, untouched)
+		pool.giveBack(s)
 		return errNoLoan
 	}
-	abandoned := time.AfterFunc(math.MaxInt64, func() { c.end(call.Loan) })
+	abandoned := time.AfterFunc(math.MaxInt64, func() { c.End(call.Loan) })
 	c.loans[call.Loan] = &loan{pool: pool, slot: s, conn: s.session.Conn(), abandoned: abandoned}
 	return nil
 }
@@ -199,7 +196,8 @@ func (c *Client) enter(number uint32) *loan {
 	return l
 }
 
-func (c *Client) end(number uint32) {
+// End is the step abi.GiveBack, with no answer. It does not wait.
+func (c *Client) End(number uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.endLocked(number)

@@ -145,7 +145,7 @@ func (l *loan) end() {
 		if l.broken.Load() || l.guard.pending {
 			left = inDoubt
 		}
-		l.pool.giveBack(l.slot, left)
+		l.pool.recycle(l.slot, left)
 	}()
 }
 

@@ -34,21 +34,31 @@ type waiter struct {
 	slot  *slot      // nil while it is in the queue
 }
 
+func (w *waiter) outcome(err error) (*slot, error) {
+	if err != nil {
+		return nil, err
+	}
+	return w.slot, nil
+}
+
 // borrow returns a slot with a clean session. It waits for a limited time, which
 // ends any deadlock that slots has not prevented.
 func (p *pool) borrow(ctx context.Context, c claim, limit time.Duration) (*slot, error) {
 	w := &waiter{claim: c, ready: make(chan error, 1)}
 	p.change(func() { p.waiters = append(p.waiters, w) })
+	if len(w.ready) > 0 { // as is usual, and then no timer is needed
+		return w.outcome(<-w.ready)
+	}
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer context.AfterFunc(c.borrower.client.ctx, giveUp)()
 	impatience := time.AfterFunc(patience, func() { p.change(func() { w.impatient = true }) })
 	defer impatience.Stop()
 	wait, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	select {
 	case err := <-w.ready:
-		if err != nil {
-			return nil, err
-		}
-		return w.slot, nil
+		return w.outcome(err)
 	case <-wait.Done():
 	}
 	p.change(func() {
@@ -113,8 +123,19 @@ func (p *pool) grant(w *waiter) bool {
 	}
 	w.slot = s
 	c := w.claim // which changes under the lock
+	if wasIdle < disusedAfter && !inherited {
+		if address, err := p.secret(p.database); err == nil && s.session.suits(c, address, wasIdle) {
+			w.ready <- nil
+			return true
+		}
+	}
 	go func() { w.ready <- p.makeReady(s, c, wasIdle, inherited) }()
 	return true
+}
+
+func (s *session) suits(c claim, address []byte, wasIdle time.Duration) bool {
+	age := time.Since(s.opened)
+	return s.lifespan.allows(age, wasIdle) && c.lifespan.allows(age, wasIdle) && s.address == string(address)
 }
 
 // makeReady gives the slot a session of its tenant, made from the address as it
@@ -122,9 +143,7 @@ func (p *pool) grant(w *waiter) bool {
 func (p *pool) makeReady(s *slot, c claim, wasIdle time.Duration, inherited bool) error {
 	address, err := p.secret(p.database)
 	if old := s.session; old != nil {
-		age := time.Since(old.opened)
-		young := old.lifespan.allows(age, wasIdle) && c.lifespan.allows(age, wasIdle)
-		if err == nil && !inherited && young && old.address == string(address) && (wasIdle < disusedAfter || old.alive()) {
+		if err == nil && !inherited && old.suits(c, address, wasIdle) && (wasIdle < disusedAfter || old.alive()) {
 			return nil
 		}
 		old.close(false)
@@ -146,8 +165,7 @@ func (p *pool) makeReady(s *slot, c claim, wasIdle time.Duration, inherited bool
 type condition int
 
 const (
-	untouched condition = iota
-	used
+	used condition = iota
 	inTransaction
 	inDoubt // it may be running a statement, or be broken
 )
@@ -155,17 +173,19 @@ const (
 // disown notes that a slot's holder has finished with it.
 func (p *pool) disown(s *slot) { p.change(func() { s.holder = borrower{} }) }
 
-// giveBack returns at once. The session is cleaned, or closed, before its slot
-// is lent again.
-func (p *pool) giveBack(s *slot, left condition) {
+// giveBack is for a slot whose session was not used.
+func (p *pool) giveBack(s *slot) {
 	p.disown(s)
-	go func() {
-		if left == inDoubt || left != untouched && s.session.clean(left == inTransaction) != nil {
-			p.discard(s, true)
-		} else {
-			p.rest(s)
-		}
-	}()
+	p.rest(s)
+}
+
+// recycle cleans or closes a disowned slot's session, after which the slot can be lent again.
+func (p *pool) recycle(s *slot, left condition) {
+	if left == inDoubt || s.session.clean(left == inTransaction) != nil {
+		p.discard(s, true)
+	} else {
+		p.rest(s)
+	}
 }
 
 // rest makes a slot idle, if its clean session is worth keeping.

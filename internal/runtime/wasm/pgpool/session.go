@@ -12,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
 const (
@@ -61,6 +63,14 @@ func connect(database, address, application string, idleLimit time.Duration) (*s
 	}
 	if config.RuntimeParams["application_name"] == "" {
 		config.RuntimeParams["application_name"] = application
+	}
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return rawio.Wrap(conn.(rawio.Socket)), nil
 	}
 	s := &session{address: address, opened: time.Now(), lifespan: lifespan{parsed.MaxConnLifetime, parsed.MaxConnIdleTime}}
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {

@@ -60,6 +60,7 @@ const (
 	Cancel   Kind = iota + 48 // a CallID
 	Grown                     // the uint64 bytes that the instance now needs set aside
 	Retire                    // why the instance should be replaced
+	GiveBack                  // the uint64 number of a database loan that is over
 	Response                  // a Ticket, then the response
 )
 

@@ -52,6 +52,11 @@ func (w *worker) cancelCall(args []uint64) (int32, error) {
 	return 0, w.traffic.SendNumbered(wire.Cancel, args[0])
 }
 
+// giveBack ends a database loan, and so saves the guest a call and its reply.
+func (w *worker) giveBack(args []uint64) (int32, error) {
+	return 0, w.traffic.SendNumbered(wire.GiveBack, args[0])
+}
+
 // blockingCall returns an import that takes a payload and perhaps a timeout, and
 // returns the length of the answer, or minus the length of an error.
 func (w *worker) blockingCall(kind wire.Kind) hostFunc {

@@ -45,6 +45,7 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "wait", "Ii", w.wait),
 		w.define(hostModule, "call", "iiiii", w.startCall),
 		w.define(hostModule, "cancel", "i", w.cancelCall),
+		w.define(hostModule, "give_back", "i", w.giveBack),
 		w.define(hostModule, "retire", "", func([]uint64) (int32, error) { return 0, w.retire("it asked for that") }),
 		w.defineCollector(),
 		w.define(hostModule, "release", "ii", w.release),
