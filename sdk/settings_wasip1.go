@@ -65,7 +65,7 @@ func plainDialer(t *http.Transport) *net.Dialer {
 
 // limitsOf returns the value for abi.LimitsHeader, or "" if t is no stricter than the node.
 func limitsOf(t *http.Transport, r *http.Request) string {
-	const nodesPatience, nodesIdleTime, nodesConnections = 10 * time.Second, 90 * time.Second, 64
+	const nodesPatience, nodesIdleTime, mostResends = 10 * time.Second, 90 * time.Second, 64
 	millis := func(limit time.Duration) uint16 {
 		if limit <= 0 || limit >= nodesPatience {
 			return 0
@@ -102,7 +102,7 @@ func limitsOf(t *http.Transport, r *http.Request) string {
 	case t.DisableKeepAlives || r.Close || idle < 0:
 		limits.Flags = abi.SingleUse
 	case idle != http.DefaultMaxIdleConnsPerHost:
-		limits.Resends = uint16(min(idle, nodesConnections))
+		limits.Resends = uint16(min(idle, mostResends))
 	}
 	if r.Body != nil && r.Body != http.NoBody && r.GetBody == nil && isIdempotent(r) {
 		limits.Flags |= abi.NoRewind

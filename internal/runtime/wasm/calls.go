@@ -21,6 +21,8 @@ type openCalls struct {
 	open map[wire.CallID]context.CancelFunc
 
 	held atomic.Int64 // bytes of the open calls' payloads and answers
+
+	idle chan func() // on which the goroutines of earlier calls wait for another
 }
 
 // maxHeldBytes bounds what the node holds for one instance's open calls, unless
@@ -77,10 +79,26 @@ func (in *instance) reply(id wire.CallID, answer []byte, err error) {
 	in.traffic.sendInTurn(kind, uint64(id), answer)
 }
 
+// carryOut runs a call beside all others. It prefers a goroutine that has grown its stack already, and
+// so leaves about as many as there have been calls at once.
+func (s *openCalls) carryOut(call func()) {
+	select {
+	case s.idle <- call:
+	default:
+		go func() {
+			for next := range s.idle {
+				next()
+			}
+		}()
+		s.idle <- call // the goroutine's closure would keep it, and its payload
+	}
+}
+
 // serveTraffic runs until the process has gone. Each call gets a goroutine, and a
 // context that ends with the process at the latest.
 func (in *instance) serveTraffic() {
 	defer in.traffic.close()
+	defer close(in.calls.idle)
 	for {
 		kind, message, err := in.traffic.frames.Receive(wire.NumberBytes + wire.TimeoutBytes + in.fn.MaxMessageBytes())
 		if err == nil {
@@ -141,12 +159,12 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 			}
 		}
 		payload = bytes.Clone(payload)
-		go func() {
+		in.calls.carryOut(func() {
 			defer cancel()
 			defer release()
 			answer, err := current.call(ctx, kind, payload, hold)
 			in.reply(id, answer, err)
-		}()
+		})
 		return nil
 	}
 	return fmt.Errorf("unexpected message %d", kind)

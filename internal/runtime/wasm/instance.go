@@ -76,7 +76,7 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
 	in.services, in.retiring = &r.services, make(chan struct{})
 	in.stopping, in.line.places = make(chan struct{}), make([]*request, fn.Lanes()+1)
-	in.calls.open = map[wire.CallID]context.CancelFunc{}
+	in.calls.open, in.calls.idle = map[wire.CallID]context.CancelFunc{}, make(chan func())
 	go in.serveTraffic()
 	go in.supervise()
 	return in, nil
