@@ -146,3 +146,22 @@ func TestGuestWithOneLaneIsRefusedMore(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// BenchmarkLanesBesideComputing is a round of 100 requests at once, in an instance where another computes all the while.
+func BenchmarkLanesBesideComputing(b *testing.B) {
+	s := unruly(b)
+	s.fn.Concurrency = 101
+	clone := s.clone(b)
+	startInLine(clone, "/compute?ms=3600000")
+	for b.Loop() {
+		var round sync.WaitGroup
+		for range 100 {
+			round.Go(func() {
+				if _, err := wasmtest.Get(clone, "/"); err != nil {
+					b.Error(err)
+				}
+			})
+		}
+		round.Wait()
+	}
+}

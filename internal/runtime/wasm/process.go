@@ -73,9 +73,9 @@ func (p *process) start() (*exec.Cmd, error) {
 		return nil, err
 	}
 	defer theirs.Close()
+	defer ours.Close()
 	conn, err := newSocket(ours)
 	if err != nil {
-		ours.Close()
 		return nil, err
 	}
 	claims, err := p.line.openClaims()

@@ -140,7 +140,15 @@ func awaitEvent(deadline int64) (inTime bool) {
 	if deadline != goruntime.Never && (until > deadline && len(openCalls) == 0 || goruntime.Now() >= deadline) {
 		return false
 	}
-	wait(min(until, deadline), unsafe.Pointer(&event))
+	// Beside a goroutine that computes, the loop's turn comes only every few milliseconds, so it takes all that is waiting.
+	for handleEvent(min(until, deadline)) && until == 0 {
+	}
+	return true
+}
+
+// handleEvent reports whether there was one, after which the loop goes on.
+func handleEvent(until int64) bool {
+	wait(until, unsafe.Pointer(&event))
 	switch event.kind {
 	case hostcall.EventRequest:
 		server.Begin(int(event.number), event.size)
@@ -152,6 +160,9 @@ func awaitEvent(deadline int64) (inTime bool) {
 		deliver(event.number, reply{err: errors.New(string(Take(nil, event.size)))})
 	case hostcall.EventReturn:
 		mustReturn = true
+		return false
+	case hostcall.EventNone:
+		return false
 	}
 	return true
 }

@@ -128,7 +128,8 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 		return err
 	}
 	span := lifespan{time.Duration(call.LifetimeMillis) * time.Millisecond, time.Duration(call.IdleMillis) * time.Millisecond}
-	s, err := c.borrow(ctx, pool, claim{borrower: borrower{number: call.Borrower}, transaction: beginsTransaction(call.Data), lifespan: span})
+	wish := claim{borrower: borrower{number: call.Borrower}, transaction: beginsTransaction(call.Data), lifespan: span}
+	s, err := c.borrow(ctx, pool, wish)
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,8 @@ func (f *goFunction) readSegment(r *reader, index int, hasLoop bool) bool {
 			isJump := hasLoop && outside == -1 && in.op == opBr && last[0].op == opI32Const && last[1] == instruction{opLocalSet, pcLocal}
 			switch {
 			case isJump:
-				s.exits = append(s.exits, exit{from: lastAt[0], to: end, depth: depth, isJump: true, target: f.segmentAt(int(last[0].number))})
+				target := f.segmentAt(int(last[0].number))
+				s.exits = append(s.exits, exit{from: lastAt[0], to: end, depth: depth, isJump: true, target: target})
 			case outside >= 0 && in.op == opBrIf:
 				s.exits = append(s.exits, exit{from: at, to: end, depth: depth, target: outside})
 				if depth > 0 && code[opened[depth-1]] == opIf {

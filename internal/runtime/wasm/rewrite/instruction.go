@@ -22,7 +22,7 @@ const (
 	voidBlock = 0x40
 )
 
-var errUnknownInstruction = errors.New("Go does not emit this instruction")
+var errUnknownInstruction = errors.New("an instruction that Go does not emit")
 
 // An instruction's number is its label or its index, if it has one.
 type instruction struct {
