@@ -55,7 +55,12 @@ func HoldLane(clone runtime.Instance) (followed func() bool, answer func()) {
 	return followed, func() { _ = l.answer(r.ticket, nil) }
 }
 
-// SetTimeout changes that of later requests.
-func SetTimeout(clone runtime.Instance, timeout time.Duration) {
-	clone.(*instance).fn.Timeout = timeout
+// Overrun sends one request with a timeout of its own, which it is to run past.
+func Overrun(clone runtime.Instance, request []byte, timeout time.Duration) error {
+	in := clone.(*instance)
+	r, err := in.run(context.Background(), nil, request, 0, timeout)
+	if err != runtime.ErrTimeout {
+		return err
+	}
+	return in.awaitLateAnswer(r)
 }

@@ -104,11 +104,14 @@ func TestRequestThatFailsCostsItsNeighboursNothing(t *testing.T) {
 
 func TestStopWaitsForTheNeighboursOfARequestThatNeverReturns(t *testing.T) {
 	s := unruly(t)
-	s.fn.Concurrency, s.fn.Timeout, s.fn.Grace = 4, 100*time.Millisecond, 2*patience
+	s.fn.Concurrency, s.fn.Grace = 4, 2*patience
 	till := newTill(t, &s.fn)
 	clone := s.clone(t)
-	overdue := timeOut(t, clone, "/sleep?ms=3600000")
-	wasm.SetTimeout(clone, patience)
+	err := wasm.Overrun(clone, abi.AppendRequest(nil, "GET", "/sleep?ms=3600000", "test", nil, nil), time.Millisecond)
+	overdue, ok := errors.AsType[*runtime.Overdue](err)
+	if !ok {
+		t.Fatalf("the request gave %v", err)
+	}
 	check := till.queue(t, clone, 2)
 	clone.Stop()
 	<-overdue.Over
