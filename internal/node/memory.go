@@ -2,10 +2,11 @@ package node
 
 import (
 	"fmt"
+	"strconv"
 	"time"
 
-	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/sys/statm"
 )
 
 const (
@@ -22,24 +23,65 @@ const (
 func (l *loop) guardMemory() {
 	ticker := time.NewTicker(memoryPeriod)
 	defer ticker.Stop()
+	open := gauges{}
+	defer open.close()
 	for {
 		select {
 		case <-ticker.C:
-			l.checkMemory()
+			l.checkMemory(open)
+			open.closeUnread()
 		case <-l.catalog.Done():
 			return
 		}
 	}
 }
 
+// gauges has one for each instance, by its id.
+type gauges map[string]*gauge
+
+type gauge struct {
+	statm.Gauge
+	wasRead bool // since closeUnread
+}
+
+func (all gauges) read(instance dispatch.Consumer) int64 {
+	g := all[instance.ID]
+	if g == nil {
+		opened, err := statm.Open(strconv.Itoa(instance.PID))
+		if err != nil {
+			return 0
+		}
+		g = &gauge{Gauge: opened}
+		all[instance.ID] = g
+	}
+	g.wasRead = true
+	return g.PrivateBytes()
+}
+
+func (all gauges) closeUnread() {
+	for id, g := range all {
+		if !g.wasRead {
+			g.Close()
+			delete(all, id)
+		}
+		g.wasRead = false
+	}
+}
+
+func (all gauges) close() {
+	for _, g := range all {
+		g.Close()
+	}
+}
+
 // checkMemory first gives up idle images and the reserve, and then the instance that is
 // furthest past its budget.
-func (l *loop) checkMemory() {
+func (l *loop) checkMemory(open gauges) {
 	var worst dispatch.Consumer
 	var worstOverrun, overrun, unused int64
 	for _, f := range *l.functions.Load() {
 		for _, instance := range f.pool.Consumers() {
-			over := runtime.PrivateBytes(instance.PID) + instance.Held - instance.Budget
+			over := open.read(instance) + instance.Held - instance.Budget
 			overrun, unused = overrun+max(over, 0), unused+max(-over, 0)
 			if over > worstOverrun {
 				worst, worstOverrun = instance, over

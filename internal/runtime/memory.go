@@ -1,15 +1,18 @@
 package runtime
 
 import (
-	"fmt"
-	"os"
+	"strconv"
+
+	"github.com/forktree/forktree/internal/sys/statm"
 )
 
 // PrivateBytes returns a process's resident memory that no file backs, and 0 if the
 // process is gone.
 func PrivateBytes(pid int) int64 {
-	var size, resident, shared int64
-	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
-	fmt.Sscan(string(statm), &size, &resident, &shared)
-	return (resident - shared) * int64(os.Getpagesize())
+	gauge, err := statm.Open(strconv.Itoa(pid))
+	if err != nil {
+		return 0
+	}
+	defer gauge.Close()
+	return gauge.PrivateBytes()
 }

@@ -1,37 +1,35 @@
 package worker
 
 import (
-	"bytes"
 	"os"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/sys/statm"
 )
 
 // A meter says how much private memory an instance has. It asks the kernel, so
 // garbage and copied pages both count, in any guest language.
 type meter struct {
-	statm    int // opened before the sandbox closes
-	buffer   [128]byte
-	baseline int64 // bytes that are not the guest's doing
-	reserved int64 // what the node has been asked to set aside
+	gauge    statm.Gauge // opened before the sandbox closes
+	baseline int64       // bytes that are not the guest's doing
+	reserved int64       // what the node has been asked to set aside
 
 	readAt   time.Duration // by the guest's clock
 	readSize int64         // of linear memory then
 }
 
 func newMeter() (*meter, error) {
-	fd, err := unix.Open("/proc/self/statm", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	return &meter{statm: fd}, os.NewSyscallError("open /proc/self/statm", err)
+	gauge, err := statm.Open("self")
+	return &meter{gauge: gauge}, err
 }
 
 // begin comes before there is a guest.
 func (m *meter) begin(reserved int64) {
 	const workerHeapBytes = 4 << 20 // the worker's own heap grows to this before Go collects it
-	m.baseline, m.reserved = m.privateBytes()+workerHeapBytes, reserved
+	m.baseline, m.reserved = m.gauge.PrivateBytes()+workerHeapBytes, reserved
 }
 
 // watchMemory is for a guest that is about to serve. One that reaches its limit crashes, so it is to end in good order a little before.
@@ -67,7 +65,7 @@ func (w *worker) reportMemory() error {
 		return nil
 	}
 	m.readSize, m.readAt = size, now
-	used := m.privateBytes() - m.baseline
+	used := m.gauge.PrivateBytes() - m.baseline
 	if used <= m.reserved {
 		return nil
 	}
@@ -96,20 +94,4 @@ func (w *worker) release(args []uint64) (int32, error) {
 		_ = unix.Madvise(g.view[from:to], unix.MADV_DONTNEED) // or else the meter goes on counting it
 	}
 	return 0, nil
-}
-
-// privateBytes is the resident memory that no file backs.
-func (m *meter) privateBytes() int64 {
-	n, err := unix.Pread(m.statm, m.buffer[:], 0)
-	if err != nil {
-		return 0 // memory_limit_mb still holds
-	}
-	var pages [3]int64 // mapped, resident, shared
-	rest := m.buffer[:n]
-	for i := range pages {
-		var field []byte
-		field, rest, _ = bytes.Cut(rest, []byte(" "))
-		pages[i], _ = strconv.ParseInt(string(field), 10, 64)
-	}
-	return (pages[1] - pages[2]) * int64(os.Getpagesize())
 }
