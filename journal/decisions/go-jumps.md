@@ -1,0 +1,50 @@
+# A request's CPU: Go's jumps
+
+**Problem.** A request to a Go function should take at most 1.2 times the CPU of nginx with the same handler run natively, at 1,100 a
+second. It took 1.8 times.
+
+**Test bed:** the 600 MB checkout with no wait, in one instance, on a Xeon virtual machine. The rival is one `net/http` server on one
+processor, behind nginx with one thread. Figures are microseconds of CPU for a request, in three runs in turn. The node is also the
+planner. `go test ./test/cost -bench 'Native|Request/checkout' -benchtime 1x` makes a like comparison, with a small heap and eight instances.
+
+We expected the hand-over to be the largest part. A profile with the guest's own symbols gave the guest's code 190 µs, the worker 44, and
+the node 111, of which 13 were the hand-over. (`perf` on all cores keeps them awake, which takes a quarter off every figure.)
+
+## The cause
+
+Go must be able to resume a function after any call, and WebAssembly has no `goto`. So it compiles each function to one loop around one
+table, and **every jump, of every `if` and `for`, sets a variable and goes through that table.** Each is then an indirect branch with a load
+of its own, which a cold core mispredicts. And since any block may follow any other, every variable is live everywhere.
+
+Package `rewrite` already edited Go's code before it is compiled. It now also makes each forward jump a plain branch, and gives each span of
+backward jumps a loop of its own. The table stays for the few places where a goroutine can resume. No call or return address changes, so
+Go's stack maps and tracebacks hold. A function of any other shape is left as it is.
+
+| Each change by itself, in order | Instance, 1,100 a second | Cores |
+|---|---|---|
+| Native handler | 188, 185, 201 | quiet |
+| Before | 313, 312, 331 | quiet |
+| Direct jumps (dccdb166) | 227, 257, 250; at saturation 106 for 155 | quiet |
+| The same again | 226, 264, 245 | busy |
+| Imports called through wasmtime's unchecked interface, and the meter read every 5 ms at most (26ce11e3) | 219, 215, 223 | busy |
+| Hints that growing a stack, a nil pointer, unwinding and resuming are rare (a7fe7bbd) | 191, 221, 212 | busy |
+| `MADV_HUGEPAGE` past the snapshot's end | 195, 202, 202 | busy |
+| The code copied into huge pages | 184, 206, 196 | busy |
+
+The last two were a few lines each, and were not committed. The first got no huge page, since the young heap fits in the snapshot's free space, so
+it shows the noise. The second is within that noise, and would cost each instance 14 MB. The hints are near it too.
+
+The machine code shrank from 19.9 to 17.0 MB. Only revisions that are deployed from now on gain.
+
+## How we know that it is right
+
+- `TestStraightenedFunctionsTakeTheSamePaths` runs 400 random functions, with overlapping loops and jumps into their middles, before and
+  after, from every place where they can resume.
+- Once, Go's own short tests of `runtime`, `reflect`, `sync`, `context`, `iter`, `fmt`, `sort`, `slices`, `strings`, `encoding/json`, `text/template`,
+  `math/big` and `regexp/syntax` were run through the rewrite. Only those failed that need files, of which the runner gave none.
+- Entering a function anywhere else traps. So a new Go that resumes elsewhere fails loudly.
+
+## The simulator
+
+A third of `calibrate/requests.yaml` on 12 vCPUs, twice in turn: instances took 4.44 and 4.81 CPU seconds before, and 3.48 and 3.25 after. Nodes
+took 2.84 and 3.00, then 2.98 and 2.73. By the calibration's formula that is 0.77 of the instance's cost, so 422 µs became 325.
