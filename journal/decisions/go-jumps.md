@@ -36,6 +36,22 @@ it shows the noise. The second is within that noise, and would cost each instanc
 
 The machine code shrank from 19.9 to 17.0 MB. Only revisions that are deployed from now on gain.
 
+## Where it stands
+
+On twelve quiet cores, with [the new wire](go-lanes.md#the-wire) too:
+
+| Proxy or node + handler | 1,100 a second | Times | 16 connections | Times |
+|---|---|---|---|---|
+| nginx and native Go | 111 + 195, 102 + 186, 103 + 185 | 1 | 30 + 56, 31 + 56, 30 + 55 | 1 |
+| Before | 190 + 328, 199 + 319, 191 + 331 | 1.8 | 83 + 148, 79 + 140, 78 + 142 | 2.6 |
+| Now | 177 + 224, 178 + 220, 168 + 199 | **1.3** | 82 + 86, 51 + 83, 51 + 82 | 1.7 |
+
+**That misses 1.2,** by about 35 µs. The instance is within 15% of the native server, and the rest is the node. Its profile is flat: of
+174 µs, 50 are system calls, 23 Go's scheduler, 14 planning, 14 the pool's books and 12 reading the header, and no other part is over 10.
+
+One part was not flat. The node's memory guard opened each instance's `statm` a hundred times a second, which took a tenth of a node that
+had six instances. It now keeps them open.
+
 ## How we know that it is right
 
 - `TestStraightenedFunctionsTakeTheSamePaths` runs 400 random functions, with overlapping loops and jumps into their middles, before and
