@@ -21,7 +21,9 @@ func TestOnlyAManifestThatAsksIsCloned(t *testing.T) {
 		"min: 2\nclone: true":     {Cloning{Mode: CloneOn}, 2},
 		"stale_hosts: [a]":        {Cloning{}, 1},
 		"clone: {max_age: never}": {Cloning{Mode: CloneOn}, 0},
-		"clone:\n  warmup_hosts: [db:5432, orders_db]\n  max_age: 1h": {Cloning{CloneOn, []string{"db:5432", "orders_db"}, time.Hour, false}, 0},
+		"clone:\n  warmup_hosts: [db:5432, orders_db]\n  max_age: 1h": {
+			Cloning{Mode: CloneOn, WarmupHosts: []string{"db:5432", "orders_db"}, MaxAge: time.Hour}, 0,
+		},
 	} {
 		f, err := Parse("m", []byte("name: f\n"+text))
 		if err != nil || !reflect.DeepEqual(f.Clone, want.cloning) || f.Min != want.min {

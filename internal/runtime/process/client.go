@@ -46,7 +46,7 @@ var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 
 var errNoLength = errors.New("its body looks like HTTP, so it said Connection: close, and then the answer had no length and may not be whole; set Content-Length")
 
-var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", although those before had it, so it may be another request's; " +
+var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", unlike those before, so it may be another request's; " +
 	"if the server writes to its sockets by hand, set " + reseed.EchoSwitch + ": off under env")
 
 // A client speaks HTTP/1.1 to one server. Unlike package http's, it never lets a

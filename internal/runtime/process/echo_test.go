@@ -123,6 +123,31 @@ func TestUnchangedServersKeepTheirConnections(t *testing.T) {
 	}
 }
 
+func TestEveryWayOfAnsweringInNodeKeepsTheConnection(t *testing.T) {
+	t.Parallel()
+	ways := []string{
+		`r.end(port)`, `r.end(Buffer.from(port))`, `r.end(Buffer.from(port).toString('hex'), 'hex')`,
+		`r.write(Buffer.from(port[0])); setImmediate(() => r.end(port.slice(1)))`,
+		`r.flushHeaders(); r.cork(); r.write(port); r.uncork(); r.end()`,
+		`r.writeProcessing(); r.writeHead(200, ['A', 'b']).end(port)`,
+		`require('stream').pipeline([Buffer.from(port), Buffer.alloc(500000, ' ')], r, () => {})`,
+		`request.toArray().then(() => r.end(port))`,
+	}
+	fn, artifact := inNode(t, `require('http').createServer((request, r) => {
+  const port = String(request.socket.remotePort);
+  [() => {`+strings.Join(ways, `}, () => {`)+`}][Number(request.url.slice(1))]();
+}).listen(8080);`)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	process.StopConnectionsAging(in)
+	port := ask(t, in, request("GET", "/", ""))
+	for i, way := range ways {
+		if got := strings.TrimSpace(ask(t, in, request("POST", fmt.Sprint("/", i), "{}"))); got != port {
+			t.Errorf("%s: answered %q, want %q", way, got, port)
+		}
+	}
+}
+
 func TestServersThatCannotReturnAnIDGetAConnectionForEachRequest(t *testing.T) {
 	// The proxy passes ids both ways, but answers /fail itself.
 	const proxy = `process.env.INNER_PORT = 8081;` + portInNode + `

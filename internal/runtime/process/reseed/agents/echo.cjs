@@ -35,11 +35,12 @@ const guarded = (name) => function (data, encoding, callback) {
 const guardedWrite = guarded('write'), guardedEnd = guarded('end');
 
 const byResponse = (write) => function (data, encoding, callback, size) {
+  const nested = responseWrites;
   responseWrites = true;
   try {
     return write.call(this, data, encoding, callback, size);
   } finally {
-    responseWrites = false;
+    responseWrites = nested;
   }
 };
 

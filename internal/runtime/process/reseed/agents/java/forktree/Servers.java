@@ -25,7 +25,8 @@ final class Servers implements ClassFileTransformer {
         }
         try {
             if (name.equals(JDK) && Servers.class.getClassLoader() != null) { // in a replica
-                jvm.appendToBootstrapClassLoaderSearch(new JarFile(Servers.class.getProtectionDomain().getCodeSource().getLocation().getPath()));
+                String jar = Servers.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+                jvm.appendToBootstrapClassLoaderSearch(new JarFile(jar));
             }
             Class<?> echo = Class.forName("forktree.Echo", false, loader); // not every loader lets its classes see the agent's
             byte[] patched = patch.verified().apply(original);
