@@ -193,6 +193,18 @@ func TestSlowCacheAndPeersFillOneImageTogether(t *testing.T) {
 	}
 }
 
+func TestSlowLoadExpectsSlowFaults(t *testing.T) {
+	contents, _ := imagetest.Synthetic(1, cachedBytes, 1)
+	feeder := imagetest.Empty(t, contents)
+	feeder.FeedCode()
+	img := feeder.Image
+	e := &entry{image: img, fromDisk: true, fromCache: true, began: time.Now().Add(-time.Second)}
+	a := e.arrival(ImageStatus{Have: img.Count(), Total: img.Manifest().Chunks(), Held: img.Bitmap()})
+	if a.Eager || a.Fault < time.Second {
+		t.Errorf("after %d chunks in a second: %+v", img.Count(), a)
+	}
+}
+
 func TestCacheKeepsToItsLimit(t *testing.T) {
 	f, publisher, n := newCachingFleet(t)
 	second, third := publisher.saveAnother(2), publisher.saveAnother(3)

@@ -74,6 +74,10 @@ func (d *Depot) Images() []ImageStatus {
 	return all
 }
 
+// A fault during a load from the disk cache waits for a busy disk, and may need a huge page made. So it is taken to last
+// as long as the load has needed for chunksAFault.
+const chunksAFault = 32
+
 // arrival gathers what a lazy clone's speed depends on.
 func (e *entry) arrival(s ImageStatus) workset.Arrival {
 	set := e.image.OftenRead()
@@ -88,6 +92,9 @@ func (e *entry) arrival(s ImageStatus) workset.Arrival {
 		a.Fault = e.fetch.FaultTime()
 	} else {
 		a.Fault = workset.DiskFault
+	}
+	if e.fromCache {
+		a.Fault = max(a.Fault, a.Elapsed*chunksAFault/time.Duration(max(s.Have, 1)))
 	}
 	return a
 }
