@@ -16,6 +16,7 @@ of a spike. [overwriting.md](overwriting.md) has the memory's side; this page ha
 The choice is package `plan/standby`. A site's first copy of an image outranks every second copy, and the k-th is worth the
 function's demand over k, for each byte. Demand is the site's share of the quota, twice its share of the next day's schedule, and its
 own past peak. Those weights are a judgement: no measurement has tested them, and a planner that fails forgets the peak.
+The nodes' [disks](disk-cache.md) have since become a second tier, and more nodes may fill at once.
 An exchange must gain a quarter, so exchanges end (`TestAnySiteComesToRestWithinItsLimits`).
 
 We first stopped at enough copies to run the quota. Nodes without a copy then kept a blank of the same size, so we let copies
