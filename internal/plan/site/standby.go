@@ -152,9 +152,13 @@ func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
 	sites[disk].Disk, sites[disk].Settled = true, p.Now < p.surgedAt+tuning.CacheCalm
 	for _, n := range p.Nodes {
 		inMemory := slices.Repeat([]standby.Holding{standby.Declines}, len(surveys))
-		onDisk, room := slices.Clone(inMemory), n.Heat.Room
-		sites[memory].Nodes = append(sites[memory].Nodes, standby.Node{Limit: n.Report.StandbyBytes, Room: room, Holds: inMemory, Other: onDisk})
-		sites[disk].Nodes = append(sites[disk].Nodes, standby.Node{Limit: n.Report.CacheBytes, Room: room, Holds: onDisk, Other: inMemory})
+		onDisk := slices.Clone(inMemory)
+		for t, node := range [tiers]standby.Node{
+			memory: {Limit: n.Report.StandbyBytes, Room: n.Heat.Room, Holds: inMemory, Other: onDisk},
+			disk:   {Limit: n.Report.CacheBytes, Room: n.Heat.Room, Holds: onDisk, Other: inMemory},
+		} {
+			sites[t].Nodes = append(sites[t].Nodes, node)
+		}
 	}
 	share := float64(len(p.Fleet.Nodes(p.Site))) / float64(p.Fleet.Size())
 	for f, s := range surveys {
