@@ -33,6 +33,7 @@ func (l *loop) syncLazy(f *function, status depot.ImageStatus) {
 	if parent, known := l.catalog.View().Member(status.LazyParent); known {
 		status.Arrival.Far = parent.Site != l.Site
 	}
+	status.Arrival.SharedCores = l.neighbours > 0
 	last, now := f.lazy.forecast, workset.Predict(status.Arrival, f.record.Spec.Deadline, f.lazy.forecast)
 	f.lazy.forecast, f.lazy.arriving = now, true
 	if now.Start != last.Start || now.InTime != last.InTime {

@@ -95,7 +95,7 @@ func (img *image) renewForecast() {
 	b, n, s := img.believe(), img.node, img.snapshot
 	a := workset.Arrival{
 		Outside: b.outside, Fault: img.faultTime, Eager: img.feed.Eager || img.fromDisk && n.stores(s), Elapsed: n.now - img.began,
-		Chunks: s.runs, Missing: s.runs - img.count, SetChunks: b.workingSet.Count(),
+		Chunks: s.runs, Missing: s.runs - img.count, SetChunks: b.workingSet.Count(), SharedCores: n.Costs.SharedCores,
 	}
 	for i, w := range b.workingSet {
 		a.SetMissing += bits.OnesCount64(w &^ img.have[i])

@@ -19,6 +19,9 @@ func (s *survey) waveSize() int {
 		link = max(link, n.Heat.Link)
 	}
 	perCopy := tuning.SharedCopyCPU * cmp.Or(link, tuning.DefaultLink)
+	if s.hold.Instances == 0 {
+		perCopy *= 2 // rising demand needs the first copy soonest, and a scale request the last
+	}
 	copies := 0.0
 	for _, n := range s.members {
 		if n.Heat.Neighbours == 0 {

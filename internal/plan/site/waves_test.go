@@ -12,7 +12,7 @@ import (
 
 func TestWavesFormOnlyWhereCopiesCompeteForCores(t *testing.T) {
 	site := func(report heat.Report, holders int) *survey {
-		s := &survey{step: &step{}, function: &function{}, copyTime: time.Second}
+		s := &survey{step: &step{}, function: &function{}, copyTime: time.Second, hold: plan.Hold{Instances: 32}}
 		for i := range 4 {
 			n := &surveyed{Node: &Node{Name: fmt.Sprint(i), Heat: report}, NodeReport: &plan.NodeReport{}, current: true}
 			if i < holders {
@@ -37,6 +37,10 @@ func TestWavesFormOnlyWhereCopiesCompeteForCores(t *testing.T) {
 		}
 	}
 	s := site(shared, 1)
+	s.hold = plan.Hold{}
+	if got := s.waveSize(); got != 1 {
+		t.Errorf("with no scale request %d nodes copy at once", got)
+	}
 	s.placed = map[string]placement{"0": {at: time.Second}, "1": {}, "2": {at: time.Second}}
 	s.Now = tuning.WaveLasts * s.copyTime
 	if got := s.inWave(); got != 1 {

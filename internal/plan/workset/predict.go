@@ -25,6 +25,9 @@ const (
 	// With a far parent, and no working set that comes well ahead, clones start and serve only once
 	// no more than these shares of the image are missing.
 	farStarting, farServing = 0.1, 0.02
+	// On shared cores such late clones take more from the other copies than they gain, unless
+	// a copy has lasted slowCopy, and so waits for its link.
+	slowCopy = 2 * time.Second
 )
 
 const (
@@ -44,9 +47,10 @@ type Arrival struct {
 	Chunks, Missing, SetChunks, SetMissing int
 	Elapsed                                time.Duration // since the copy began
 
-	Fault time.Duration // what one takes; 0 if unknown
-	Far   bool          // faults go to another site
-	Eager bool          // clones are to start and be ready however slow they are
+	Fault       time.Duration // what one takes; 0 if unknown
+	Far         bool          // faults go to another site
+	SharedCores bool          // other nodes run on them
+	Eager       bool          // clones are to start and be ready however slow they are
 }
 
 // A Forecast says what to do about lazy clones of an arriving image.
@@ -80,7 +84,9 @@ func Predict(a Arrival, deadline time.Duration, last Forecast) Forecast {
 	soon := (last.Start || timeFor(a.SetMissing) <= startAhead) && inTime(whenSetIsHere, fault, deadline)
 	stall, left := time.Duration(misses*float64(fault)), timeFor(a.Missing)
 	// Each peer makes the same faults for itself, and to a far parent they all cross the site's link.
-	cheap := func(mostMissing float64) bool { return !a.Far || share(a.Missing, a.Chunks) <= mostMissing }
+	cheap := func(mostMissing float64) bool {
+		return (!a.SharedCores || a.Elapsed >= slowCopy) && (!a.Far || share(a.Missing, a.Chunks) <= mostMissing)
+	}
 	setLeads := timeFor(restMissing) >= leastLead
 	slowEnd := now && left >= max(leastLead, leastAnswers*stall) && cheap(farServing)
 	// Clones that could not serve sooner are still started ahead of the end, to be ready then.

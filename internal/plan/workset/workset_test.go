@@ -90,6 +90,10 @@ func TestForecasts(t *testing.T) {
 		a.Far = true
 		return a
 	}
+	shared := func(a Arrival) Arrival {
+		a.SharedCores = true
+		return a
+	}
 	eager := arrival(1000, 8000, 0, 20*ms)
 	eager.Eager = true
 	if f := Predict(everywhere(chunks/3, ms/4, 30*ms), 10*time.Second, Forecast{}); f.Start {
@@ -101,29 +105,31 @@ func TestForecasts(t *testing.T) {
 		last Forecast
 		want string
 	}{
-		"the set has only begun to come":             {Arrival: closed(900, 2*ms), want: wait},
-		"most of it is here":                         {Arrival: closed(200, 4*ms), want: ahead},
-		"nearly all, with a near parent":             {Arrival: closed(50, 2*ms), want: serve},
-		"nearly all, with a far one":                 {Arrival: closed(50, 60*ms), want: ahead},
-		"all, with a far one":                        {Arrival: closed(0, 60*ms), want: serve},
-		"one miss would be too late":                 {Arrival: closed(0, 400*ms), want: wait},
-		"faults got a little slower":                 {closed(200, 4*ms), Forecast{Start: true, InTime: true}, serve},
-		"the set grew":                               {closed(500, 4*ms), Forecast{Start: true, InTime: true}, ahead},
-		"the rest will be here soon":                 {Arrival: arrival(0, 600, 0.03, 2*ms), want: wait},
-		"all is read, and the copy is about to end":  {Arrival: everywhere(300, ms/4, 40*ms), want: ahead},
-		"all is read, and half has come":             {Arrival: everywhere(chunks/2, ms/4, 3*ms), want: wait},
-		"all is read, and a slow copy lacks a sixth": {Arrival: everywhere(chunks/6, ms/4, 3*ms), want: serve},
-		"all is read, and a fast copy lacks a sixth": {Arrival: everywhere(chunks/6, ms/10, 3*ms), want: wait},
-		"a slow import lacks a sixth":                {Arrival: far(everywhere(chunks/6, ms/4, 3*ms)), want: wait},
-		"an import is about to end":                  {Arrival: far(everywhere(300, ms/4, 3*ms)), want: ahead},
-		"its clones still wait":                      {far(everywhere(250, ms/4, 3*ms)), Forecast{Start: true, ending: true}, ahead},
-		"until next to nothing is missing":           {far(everywhere(50, ms/4, 3*ms)), Forecast{Start: true, ending: true}, serve},
-		"a small image is about to be whole":         {Arrival: everywhere(300, ms/100, 3*ms), want: wait},
-		"but clones that serve go on":                {arrival(0, 400, 0.03, 2*ms), Forecast{Start: true, InTime: true}, serve},
-		"requests keep leaving the set":              {Arrival: arrival(0, 8000, 8, 10*ms), want: wait},
-		"nothing is measured, and faults are quick":  {Arrival: arrival(1000, 8000, 0, ms/5), want: serve},
-		"nothing is measured, and faults are slow":   {Arrival: arrival(0, 8000, 0, 20*ms), want: wait},
-		"lazy clones were asked for, whatever comes": {Arrival: eager, want: slowly},
+		"the set has only begun to come":              {Arrival: closed(900, 2*ms), want: wait},
+		"most of it is here":                          {Arrival: closed(200, 4*ms), want: ahead},
+		"nearly all, with a near parent":              {Arrival: closed(50, 2*ms), want: serve},
+		"nearly all, with a far one":                  {Arrival: closed(50, 60*ms), want: ahead},
+		"all, with a far one":                         {Arrival: closed(0, 60*ms), want: serve},
+		"one miss would be too late":                  {Arrival: closed(0, 400*ms), want: wait},
+		"faults got a little slower":                  {closed(200, 4*ms), Forecast{Start: true, InTime: true}, serve},
+		"the set grew":                                {closed(500, 4*ms), Forecast{Start: true, InTime: true}, ahead},
+		"the rest will be here soon":                  {Arrival: arrival(0, 600, 0.03, 2*ms), want: wait},
+		"all is read, and the copy is about to end":   {Arrival: everywhere(300, ms/4, 40*ms), want: ahead},
+		"all is read, and half has come":              {Arrival: everywhere(chunks/2, ms/4, 3*ms), want: wait},
+		"all is read, and a slow copy lacks a sixth":  {Arrival: everywhere(chunks/6, ms/4, 3*ms), want: serve},
+		"all is read, and a fast copy lacks a sixth":  {Arrival: everywhere(chunks/6, ms/10, 3*ms), want: wait},
+		"a slow import lacks a sixth":                 {Arrival: far(everywhere(chunks/6, ms/4, 3*ms)), want: wait},
+		"an import is about to end":                   {Arrival: far(everywhere(300, ms/4, 3*ms)), want: ahead},
+		"its clones still wait":                       {far(everywhere(250, ms/4, 3*ms)), Forecast{Start: true, ending: true}, ahead},
+		"until next to nothing is missing":            {far(everywhere(50, ms/4, 3*ms)), Forecast{Start: true, ending: true}, serve},
+		"a fast copy on shared cores is about to end": {Arrival: shared(everywhere(300, ms/10, 40*ms)), want: wait},
+		"a slow one is":                               {Arrival: shared(everywhere(300, ms/4, 40*ms)), want: ahead},
+		"a small image is about to be whole":          {Arrival: everywhere(300, ms/100, 3*ms), want: wait},
+		"but clones that serve go on":                 {arrival(0, 400, 0.03, 2*ms), Forecast{Start: true, InTime: true}, serve},
+		"requests keep leaving the set":               {Arrival: arrival(0, 8000, 8, 10*ms), want: wait},
+		"nothing is measured, and faults are quick":   {Arrival: arrival(1000, 8000, 0, ms/5), want: serve},
+		"nothing is measured, and faults are slow":    {Arrival: arrival(0, 8000, 0, 20*ms), want: wait},
+		"lazy clones were asked for, whatever comes":  {Arrival: eager, want: slowly},
 	} {
 		got := slowly
 		switch f := Predict(c.Arrival, deadline, c.last); {
