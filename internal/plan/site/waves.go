@@ -37,10 +37,10 @@ func (s *survey) waveSize() int {
 	return size
 }
 
-// inWave counts the copies that later ones wait for. One that is long overdue holds up nothing.
+// inWave counts the copies that later ones wait for. One that serves already, or is long overdue, holds up nothing.
 func (s *survey) inWave() int {
 	return s.total(func(n *surveyed) int {
 		p, placed := s.placed[n.Name]
-		return btoi(placed && !n.complete() && s.Now < p.at+tuning.WaveLasts*s.copyTime)
+		return btoi(placed && !n.complete() && !n.fast() && s.Now < p.at+tuning.WaveLasts*s.copyTime)
 	})
 }
