@@ -74,15 +74,17 @@ Real runs, one each, of a third of that scenario in Node.js: six nodes, a quota 
 |---|---|---|---|---|
 | no spares | 0 | 113 | 1.79 | 106 |
 | spares | 0 | 84 | 1.92 | 43 |
+| spares, and scheduler turns of 400 µs | 0 | 87 | 1.78 | 40 |
 
-**Both miss a cost of 1.7,** since instances filled the quota for all of the peak, and spares added more than the simulator says. On busy cores a spare took 14 to about 60 ms, so **`clone_ms` misses 30 there.**
-No real run of the whole scenario, or in Java, compares the two.
+**All miss a cost of 1.7,** since instances filled the quota for much or all of the peak, and spares added more than the simulator says. On busy cores a spare took 14 to about 60 ms, so **`clone_ms` misses 30 there.**
+No real run of the whole scenario, or in Java, compares these.
 
 ## Wrong guesses
 
 - **Only nodes that run the function need a spare.** A node's first clone is its slowest, and comes when a spike begins. Idle holders now keep one while the function runs anywhere.
 - **A woken spare says nothing of a fork's time.** A node whose clones had all been spares then kept its first guess, and forked in bursts for short queues. The simulated Java on-sale had 111 to 154 forks, most with no spare.
   With the restore's time added it has 73 to 75.
+- **Sleeps can be aged by the snapshot's true age at the wake.** A clone's clocks lag that by the time that CRIU took to set them, so a sleep ended early by its own clock. They are aged by what the restore used, and the time since.
 
 Not built: more than one spare, so a second fork within a restore's time is slow; more waiting cells; a smaller warden.
 

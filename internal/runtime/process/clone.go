@@ -180,7 +180,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	if err := in.open(t.jail, b.files, egress.Config{Tap: b.tap, Names: t.names}, func() { pages.Close(); leave() }); err != nil {
 		return err
 	}
-	restoration := criu.Restoration{
+	restoration := &criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies,
 			ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
@@ -206,7 +206,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 }
 
 // resume lets a restored clone run for the first time.
-func (in *instance) resume(ctx context.Context, t *template, b birth, r criu.Restoration) error {
+func (in *instance) resume(ctx context.Context, t *template, b birth, r *criu.Restoration) error {
 	defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })() // each step may wait for a page
 	if err := r.AgeSleeps(); err != nil {
 		return cmp.Or(in.cell.Err(), err)

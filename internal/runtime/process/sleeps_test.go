@@ -53,6 +53,22 @@ for name, at in ended.items():
 answer = wrong, len(ended)`, "([], 7)")
 }
 
+// A large /tmp takes a while to unpack, and CRIU sets the clocks only after that.
+func TestSleepLastsByTheClonesClockThoughItsRestoreIsSlow(t *testing.T) {
+	if goruntime.GOARCH != "amd64" {
+		t.Skip("sleeps are told by the registers of x86-64")
+	}
+	t.Parallel()
+	s := warmUnruly(t, `import threading
+for n in range(5000):
+    open(f"/tmp/{n}", "w").close()
+LENGTH, slept = 12, []
+def sleep():
+    began = time.monotonic(); libc.sleep(LENGTH); slept.append(time.monotonic() - began)
+sleeper = threading.Thread(target=sleep, daemon=True); sleeper.start()`)
+	expect(t, s.spare(s.whole())(), `sleeper.join(); answer = min(LENGTH, slept[0])`, "12")
+}
+
 // endedInClone returns those of some long sleeps that a new clone has been woken from.
 func endedInClone(t *testing.T, sleeps string, then ...string) string {
 	if goruntime.GOARCH != "amd64" {

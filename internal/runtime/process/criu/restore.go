@@ -33,19 +33,24 @@ type Restoration struct {
 
 	// The clone's monotonic clocks show the checkpoint's age, and Ahead more.
 	Ahead time.Duration
+
+	// The clocks showed at least that age by then. They lag by however long CRIU took to set them.
+	age    time.Duration
+	agedAt time.Time
 }
 
 // Restore makes a clone that is stopped, and returns the machine's number for
 // its first process. After an error the cell must be killed.
-func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) {
+func (t *Tool) Restore(ctx context.Context, r *Restoration) (pid int, err error) {
 	age, err := ageOf(r.Jail.Root)
 	if err != nil {
 		return 0, err
 	}
 	age += r.Ahead
-	if err := t.restoreStopped(ctx, &r, age); err != nil {
+	if err := t.restoreStopped(ctx, r, age); err != nil {
 		return 0, err
 	}
+	r.age, r.agedAt = age, time.Now()
 	if err := cmp.Or(checkRights(r.Cell, r.Account), checkHoldings(r.Cell, r.Holdings)); err != nil {
 		return 0, cmp.Or(r.Cell.Err(), err)
 	}
@@ -65,12 +70,8 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 }
 
 // AgeSleeps must come just before a restored clone first runs. Its clocks and the kernel's timers have run since Restore.
-func (r Restoration) AgeSleeps() error {
-	age, err := ageOf(r.Jail.Root)
-	if err != nil {
-		return err
-	}
-	return ageSleeps(r.Cell, r.Sleeps, age+r.Ahead)
+func (r *Restoration) AgeSleeps() error {
+	return ageSleeps(r.Cell, r.Sleeps, r.age+time.Since(r.agedAt))
 }
 
 func (t *Tool) restoreStopped(ctx context.Context, r *Restoration, age time.Duration) error {

@@ -114,7 +114,7 @@ func (t *Tool) restoreSpecimen(ctx context.Context, j *jail.Jail, checkpoint Che
 	defer context.AfterFunc(failed, func() { cell.Kill(context.Cause(failed)) })()
 	checkpoint.Account = specimenAccount
 	setUp := warden.Order{Account: specimenAccount, MemoryLimit: trialMemory}
-	_, err = t.Restore(ctx, Restoration{Checkpoint: checkpoint, Jail: j, Cell: cell, Pager: pages, SetUp: setUp})
+	_, err = t.Restore(ctx, &Restoration{Checkpoint: checkpoint, Jail: j, Cell: cell, Pager: pages, SetUp: setUp})
 	if err == nil {
 		_, err = cell.Run(ctx, warden.Order{Resume: true})
 	}
