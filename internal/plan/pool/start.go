@@ -35,7 +35,8 @@ func (s *Sizer) NextReady(state State) time.Duration {
 
 // Doubt is how much longer than its Wait a request may well wait here. A slow start is often late, and so are its first answers.
 func (s *Sizer) Doubt(state State) time.Duration {
-	if s.StartTime() >= SlowStart && (state.Ready == 0 || s.isNew() && state.lanes() > 1) {
+	unwarmed := s.StartTime() > newFor && s.isNew() && state.lanes() > 1
+	if s.StartTime() >= SlowStart && state.Ready == 0 || unwarmed {
 		return s.StartTime()
 	}
 	return 0

@@ -22,6 +22,8 @@ const (
 	slowedByCompany = 2
 	// fullUse is the share of their cores from which instances are taken to have a queue inside them.
 	fullUse = 0.8
+	// calmUse is the share below which they are taken to have none.
+	calmUse = 0.5
 )
 
 // A Usage is what a node's ready instances of one function have lately been doing.
@@ -119,8 +121,9 @@ func (s *Sizer) Computed(span, used time.Duration, state State, held int) {
 		w.usage = Usage{}
 	}
 
-	w.full = s.Allowance.Cores > 0 && max(w.usage.Cores, float64(used)/float64(span)) > fullUse*s.cores(state)
-	if !w.full || s.duration < w.calm {
+	inUse := max(w.usage.Cores, float64(used)/float64(span)) // a rise counts at once
+	w.full = s.Allowance.Cores > 0 && inUse > fullUse*s.cores(state)
+	if inUse < calmUse*s.cores(state) || s.duration < w.calm {
 		w.calm = s.duration
 	}
 }

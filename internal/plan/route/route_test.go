@@ -209,3 +209,29 @@ func TestOnlySiteThatAnswersIsKeptWhenItCeasesToBeNear(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningPeerIsPreferredToASlowStartThatSeemsNear(t *testing.T) {
+	for doubt, want := range map[time.Duration]Verdict{0: Queue, time.Second: Forward} {
+		r := onePeer()
+		r.Sent("peer")
+		r.Replied(0, "peer", 80*time.Millisecond)
+		q := Question{Origin: Client, Budget: testBudget, Wait: 40 * time.Millisecond, Service: testService, Doubt: doubt}
+		if got := r.Choose(0, q).Verdict; got != want {
+			t.Errorf("with a doubt of %v the verdict is %v, want %v", doubt, got, want)
+		}
+	}
+}
+
+func TestPeerThatHasYetToAnswerIsSentFewRequests(t *testing.T) {
+	q := Question{Origin: Client, Budget: time.Second, Wait: 100 * time.Millisecond, Service: testService}
+	r, sent := onePeer(), 0
+	for now := time.Minute; now < time.Minute+200*time.Millisecond; now += 5 * time.Millisecond {
+		if r.Choose(now, q).Verdict == Forward {
+			r.Sent("peer")
+			sent++
+		}
+	}
+	if sent == 0 || sent > 6 {
+		t.Errorf("it was sent %d of 40", sent)
+	}
+}

@@ -51,12 +51,29 @@ func (s *survey) weighCores() {
 	}
 	s.runnable = map[string]estimate{}
 	for _, n := range s.members {
-		n.runnable = float64(n.room)
+		n.runnable, n.worthKeeping = float64(n.room), n.Live
 		if s.coresEach > 0 && n.Heat.Cores > 0 && s.Now-n.HeatAt < tuning.OrderLasts {
 			n.cores = n.Usage.Cores + n.furtherCores(used/float64(len(s.members)))
 			s.runnable[n.Name] = update(earlier[n.Name], s.Now, min(n.runnable, n.busy()+(n.cores-n.Usage.Cores)/s.coresEach))
 			n.runnable = min(n.runnable, s.runnable[n.Name].instances)
+			s.thinOut(n)
 		}
+	}
+}
+
+// thinOut ends instances that a stall or a wrong forecast has brought, once they plainly do little but take turns on full cores.
+// Should they have been waiting for a host instead, cores fall idle and they come back.
+func (s *survey) thinOut(n *surveyed) {
+	if n.Heat.IdleCPU > tuning.FullCores {
+		if n.Usage.Busy > 0.25 {
+			s.calmCoresEach = s.coresEach
+		}
+		return
+	}
+	claim := tuning.ClaimedCores * n.Heat.Cores / float64(1+n.Heat.Neighbours)
+	if s.Now > s.keptUpAt+2*tuning.CoresLinger && n.Usage.Cores > claim && s.coresEach < s.calmCoresEach/tuning.Oversubscribed {
+		n.worthKeeping = min(n.Live, int(math.Ceil(tuning.Oversubscribed/2*n.Usage.Cores/s.calmCoresEach)))
+		n.runnable = min(n.runnable, float64(n.worthKeeping))
 	}
 }
 
@@ -77,7 +94,8 @@ func (n *surveyed) furtherCores(sitesMean float64) float64 {
 	}
 	idle := n.Heat.Cores * n.Heat.IdleCPU
 	claim := tuning.ClaimedCores * n.Heat.Cores / float64((1+n.Heat.Neighbours)*functions)
-	return max(idle*used/max(n.Heat.Cores-idle, used, 1e-9), claim-used, 1e-3) // 0 would mean unknown
+	ample := (idle - tuning.ContestedCores*n.Heat.Cores) / float64(1+n.Heat.Neighbours)
+	return max(idle*used/max(n.Heat.Cores-idle, used, 1e-9), ample, claim-used, 1e-3) // 0 would mean unknown
 }
 
 // coresAllow is the most instances that add answers on the nodes that qualify. It is one at least.
@@ -86,7 +104,7 @@ func (s *survey) coresAllow(qualifies func(*surveyed) bool) int {
 	runnable, live := 0.0, 0
 	for _, n := range s.members {
 		if qualifies(n) {
-			runnable, live = runnable+n.runnable, live+n.Live
+			runnable, live = runnable+n.runnable, live+n.worthKeeping
 		}
 	}
 	allowed := max(1, math.Round(runnable))
@@ -99,8 +117,14 @@ func (s *survey) coresAllow(qualifies func(*surveyed) bool) int {
 // presentLoad is in busy instances.
 func (s *survey) presentLoad() float64 { return s.entry.Add(s.imported).Once * s.service.Seconds() }
 
-// mostInstances is a node's part of coresAllow, rounded down.
-func (n *surveyed) mostInstances() int { return max(n.Live, int(n.runnable)) }
+// mostInstances is a node's part of coresAllow.
+// It is rounded down on shared cores, or each node would start an instance for the same one. Their fractions add up to targets.
+func (n *surveyed) mostInstances() int {
+	if n.Heat.Neighbours > 0 {
+		return max(n.worthKeeping, int(n.runnable))
+	}
+	return max(n.worthKeeping, int(math.Round(n.runnable)))
+}
 
 // withinCores lowers a node's room to what its cores could run if they did nothing else. The idle
 // ones would be no guide to where images should go, since copies use them up.
@@ -112,7 +136,6 @@ func (s *survey) withinCores(n *surveyed, room int) int {
 	return int(min(float64(room), math.Ceil(most)))
 }
 
-// allowance rounds down, or nodes that share a core would each start an instance for it. Their fractions add up to targets.
 func (n *surveyed) allowance() pool.Allowance {
 	if n.cores == 0 {
 		return pool.Allowance{}

@@ -21,14 +21,15 @@ type function struct {
 
 	// calmService is the service time before images began to move. They slow
 	// requests down, which must not be taken as a reason to move more of them.
-	calmService time.Duration
-	steady      demand.Steady
-	foresight   demand.Foresight
-	runnable    map[string]estimate // by node; see weighCores
-	keptUpAt    time.Duration       // when the ready instances last sufficed
-	sized       bool                // by this planner, at least once
-	activeAt    time.Duration
-	quietAt     time.Duration // when requests last came slower than tuning.SustainedRate
+	calmService   time.Duration
+	steady        demand.Steady
+	foresight     demand.Foresight
+	runnable      map[string]estimate // by node; see weighCores
+	keptUpAt      time.Duration       // when the ready instances last sufficed
+	calmCoresEach float64             // coresEach, while cores were idle
+	sized         bool                // by this planner, at least once
+	activeAt      time.Duration
+	quietAt       time.Duration // when requests last came slower than tuning.SustainedRate
 
 	ordered       map[string]*ordered  // fetches that their nodes have not confirmed
 	placed        map[string]placement // copies that are not yet whole
@@ -95,8 +96,9 @@ type surveyed struct {
 	recall  bool
 	retain  int
 
-	cores    float64 // that the function can have there; 0 if unknown
-	runnable float64 // instances that its room and those cores allow
+	cores        float64 // that the function can have there; 0 if unknown
+	runnable     float64 // instances that its room and those cores allow
+	worthKeeping int     // of Live; see thinOut
 }
 
 // receiving and complete describe the newest snapshot.

@@ -116,6 +116,10 @@ const (
 	// ClaimedCores is the share of its cores that a node's functions may grow into though none is idle.
 	// It is below what they get when their own requests fill the machine, or they would grow without end.
 	ClaimedCores = 0.3
+	// ContestedCores is the idle share below which it matters what else grows with a function's requests.
+	ContestedCores = 0.4
+	// Cores are full below an idle share of FullCores. Instances are then thinned out if each gets Oversubscribed times less than it did.
+	FullCores, Oversubscribed = 0.1, 3.0
 	// WorthAStart is how many times the answers one more instance must bring, when it would get under half of the cores that it could use.
 	WorthAStart = 1.06
 )

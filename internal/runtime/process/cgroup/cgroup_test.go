@@ -2,12 +2,14 @@ package cgroup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -117,5 +119,33 @@ func BenchmarkStart(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// weightOf is in the unit of either version.
+func weightOf(folder string) (weight int) {
+	for _, name := range []string{"cpu.weight", "cpu.shares"} {
+		if text, err := os.ReadFile(filepath.Join(folder, name)); err == nil {
+			weight, _ = strconv.Atoi(strings.TrimSpace(string(text)))
+		}
+	}
+	return weight
+}
+
+func TestGroupYieldsOnlyForAWhile(t *testing.T) {
+	g := newGroup(t, 1)
+	folder := cmp.Or(g.folders["cpu"], g.folders[""])
+	usual := weightOf(folder)
+	end := g.Yield(time.Hour)
+	yielding := weightOf(folder)
+	end()
+	if yielding >= usual || weightOf(folder) != usual {
+		t.Fatalf("its weight went from %d to %d, and then to %d", usual, yielding, weightOf(folder))
+	}
+	g.Yield(time.Millisecond)
+	for began := time.Now(); weightOf(folder) != usual; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it still yields")
+		}
 	}
 }
