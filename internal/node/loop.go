@@ -46,7 +46,6 @@ type loop struct {
 	members     []catalog.Member // that fleet was made from
 	shared      *dispatch.Node
 	machine     *cores.Machine
-	favoured    bool // favourNode has been started
 	neighbours  int
 	markOrdered func()
 	scaleOuts   *scaleOuts

@@ -10,7 +10,6 @@ import (
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/plan/pool"
-	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/sys/cores"
 )
 
@@ -44,13 +43,6 @@ func (l *loop) measureCores() {
 		case <-l.catalog.Done():
 			return
 		}
-	}
-}
-
-// favourNode keeps servers from taking the processor time that their requests, and planning, need of the node.
-func (l *loop) favourNode() {
-	if err := cgroup.FavourNode(); err != nil {
-		l.Log.Warn("the node has no more claim to the processors than one of its instances", "why", err)
 	}
 }
 

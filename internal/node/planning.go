@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/quota"
@@ -29,10 +28,6 @@ func (l *loop) observe() plan.Observation {
 	for _, f := range *l.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
 		private += status.PrivateMemoryCeiling
-		if !l.favoured && f.record.Spec.Runtime == manifest.RuntimeProcess {
-			l.favoured = true
-			go l.favourNode()
-		}
 		f.use.Observe(l.now(), status.Live > 0, f.record.Spec.Idle)
 		l.syncCopySearch(f, counters.Refused)
 		local := status.Local()

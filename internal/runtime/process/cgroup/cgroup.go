@@ -35,8 +35,7 @@ type parent struct {
 	unified bool
 	folders map[string]string // by controller; version 2 has one, under ""
 	// home has the files by which a thread returns to the node's groups, in version 1.
-	home     []*os.File
-	visiting sync.RWMutex // read-locked while a thread is away from home
+	home []*os.File
 }
 
 var own = sync.OnceValues(func() (p *parent, err error) {
@@ -187,8 +186,6 @@ func (g *Group) Start(cmd *exec.Cmd) error {
 		cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, int(g.entries[0].Fd())
 		return cmd.Start()
 	}
-	g.parent.visiting.RLock()
-	defer g.parent.visiting.RUnlock()
 	err := moveThread(g.entries)
 	if err == nil {
 		err = cmd.Start()
