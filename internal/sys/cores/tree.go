@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // relistEvery is how often a tree's processes are looked for, which takes a file for each thread.
@@ -46,14 +44,14 @@ func family(root int) []int {
 // timeOf includes the children that the processes have reaped.
 func timeOf(pids []int) (total time.Duration) {
 	for _, pid := range pids {
-		var own unix.Timespec
-		if unix.ClockGettime(int32(^pid<<3|2), &own) != nil { // the clock that clock_getcpuclockid names
-			continue
+		own, err := ProcessTime(pid)
+		if err != nil {
+			continue // it has ended
 		}
 		const childrenUser, childrenSystem = 13, 14 // fields after the name, which may hold anything
 		stat := read(fmt.Sprintf("/proc/%d/stat", pid))
 		fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
-		total += time.Duration(own.Nano()) + time.Duration(number(fields, childrenUser)+number(fields, childrenSystem))*tick
+		total += own + time.Duration(number(fields, childrenUser)+number(fields, childrenSystem))*tick
 	}
 	return total
 }
