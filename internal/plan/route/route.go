@@ -307,7 +307,9 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	}
 	// A node with no instance is not overloaded, and its peers' silence may be a hiccup.
 	vacant := alone && q.Wait >= pool.Never
-	hopeful := r.table.Expecting || r.connecting() || vacant || untried || q.Standing && r.HasSpare()
+	// Long requests may have spoken for all of this node's lanes before any of them is overdue.
+	awaited := q.Wait >= pool.Never && r.table.SlowRequests && r.table.NextInstance > 0 && r.table.NextInstance < q.Budget/2
+	hopeful := awaited || r.table.Expecting || r.connecting() || vacant || untried || q.Standing && r.HasSpare()
 	if best.Verdict == Refuse && q.Origin == Client && hopeful {
 		best.Verdict = Park
 	}

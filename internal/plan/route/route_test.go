@@ -235,3 +235,15 @@ func TestPeerThatHasYetToAnswerIsSentFewRequests(t *testing.T) {
 		t.Errorf("it was sent %d of 40", sent)
 	}
 }
+
+func TestNodeWhoseLanesAreSpokenForWaitsOnlyForAnInstanceThatIsNear(t *testing.T) {
+	for next, want := range map[time.Duration]Verdict{0: Refuse, 30 * time.Millisecond: Park, time.Minute: Refuse} {
+		r := onePeer()
+		r.SetTable(0, &Table{Peers: []Peer{{Node: "peer", Weight: 1}}, SlowRequests: true, NextInstance: next}, func(string) {})
+		r.Sent("peer")
+		r.Replied(0, "peer", time.Second)
+		if got := r.Choose(0, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}).Verdict; got != want {
+			t.Errorf("with an instance due in %v the verdict is %v, want %v", next, got, want)
+		}
+	}
+}

@@ -71,7 +71,7 @@ func (s *survey) thinOut(n *surveyed) {
 		return
 	}
 	claim := tuning.ClaimedCores * n.Heat.Cores / float64(1+n.Heat.Neighbours)
-	if s.Now > s.keptUpAt+2*tuning.CoresLinger && n.Usage.Cores > claim && s.coresEach < s.calmCoresEach/tuning.Oversubscribed {
+	if s.Now > s.keptUpAt+tuning.Overrun && n.Usage.Cores > claim && s.coresEach < s.calmCoresEach/tuning.Oversubscribed {
 		n.worthKeeping = min(n.Live, int(math.Ceil(tuning.Oversubscribed/2*n.Usage.Cores/s.calmCoresEach)))
 		n.runnable = min(n.runnable, float64(n.worthKeeping))
 	}

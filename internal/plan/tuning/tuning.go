@@ -113,6 +113,8 @@ const SlowStartFill = 0.7
 const (
 	// CoresLinger outlasts a wave of starts, which fills the cores only for a moment.
 	CoresLinger = 500 * time.Millisecond
+	// Overrun is how long demand must have been beyond a site's instances to be more than a burst.
+	Overrun = time.Second
 	// ClaimedCores is the share of its cores that a node's functions may grow into though none is idle.
 	// It is below what they get when their own requests fill the machine, or they would grow without end.
 	ClaimedCores = 0.3
