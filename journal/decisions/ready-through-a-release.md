@@ -1,0 +1,36 @@
+# Staying ready through a release
+
+**Problem.** A node with no instance dropped its image as soon as the revision was replaced. Its successor came as a standby copy: after
+3 s of calm, to a quarter of a site at a time, at 100 MB/s. By that arithmetic a site of four was short of 600 MB images for half a minute after
+every reprice or renewal, and the manual said not to release before a sale.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Patch the old image in place | Not built. The node has no usable image meanwhile, deltas read from anywhere in their base, and a server's memory is never reused |
+| Keep within the standby limit, and take turns | Kept only for nodes whose memory limit cannot hold both: a quarter of a site at a time |
+| Each node fetches the successor by itself | Not built. New data would come from two nodes, with no tree |
+| **Keep the old image outside the standby limit, and let the planner send the new one** | The node counts as one that runs an older snapshot, so the tree, the 40 s bound and the commands' wait apply as they were |
+
+The idle node may clone the old image meanwhile. It may not after a rollback or the rotation of a secret, nor if the instances are replicas;
+it then keeps the image only as the patch's base. A successor takes fresh memory, since as a copy for demand it would have overwritten
+another function's standby image.
+
+**What it costs.** An idle node holds two images for a few seconds. And a function with no instance can now answer from the old revision
+for those seconds, which `--wait 0` shows. One fault test had relied on the opposite, and now waits as the command does.
+
+## How many at once
+
+A quarter of a site at a time made each further turn cost 1.2 to 2.5 s, so a site of four could not have had new data in force in 10 s. Every
+copy is [held to about a core](rollout.md), so all now go at once. On sites of three that took "in force" from 7.8 to 7.3 s, in one run each.
+
+Nodes then get the image at the same moment. In a Java run that replaced all of a node's clones at once, a third to a half of the buyers were lost in the
+seconds of the change-over. A node now replaces a server's clones one at a time. **That gain was not measured by itself.**
+
+Dropping the throttle on idle cores was considered and left out. Unthrottled, a node patches the Go checkout in 0.2 to 0.4 s, against 1.0. But a
+release that lands in the ramp would then take shared cores from it.
+
+## Left open
+
+A node that had the old revision only on its disk is not ready from there until the new one has been cached.
