@@ -202,7 +202,8 @@ func (n *node) openDepot() (*depot.Depot, error) {
 		Shortcuts: func(id snapshot.ID, unpublished ...snapshot.Manifest) depot.Shortcuts {
 			return publish.Shortcuts(n.catalog.View(), n.Name, id, unpublished)
 		},
-		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
+		IdleCores: func() float64 { return *cmp.Or(n.loop.idleCores.Load(), new(0.0)) },
+		Changed:   n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})
 	if err != nil {
 		return nil, err

@@ -53,6 +53,9 @@ type Config struct {
 	// DiskReserve, if set, returns the bytes that stored copies must leave free on their disk.
 	DiskReserve func() int64
 
+	// IdleCores, if set, says how many a deploy can have without taking any from requests.
+	IdleCores func() float64
+
 	// Keys open stored copies, and the first encrypts them. None may be kept in Dir.
 	Keys []snapshot.Key
 

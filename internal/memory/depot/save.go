@@ -2,6 +2,7 @@ package depot
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -40,6 +41,7 @@ func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress f
 // cannot be made is no error. A node that stores the forward one will Replicate with it, if it can.
 func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.Contents, progress func(done, total int64)) (Saved, error) {
 	defer cores.Hold()()
+	ctx = d.onIdleCores(ctx)
 	s := &saving{Depot: d, seal: sync.OnceValues(func() (*snapshot.Sealed, error) { return snapshot.Seal(ctx, contents) })}
 	s.claimed, s.failed = make(chan struct{}), make(chan struct{})
 	// Each gives its patch, or is closed without one.
@@ -67,6 +69,14 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 	}
 	saved.Forward = <-forward
 	return saved, nil
+}
+
+// onIdleCores keeps sealing from taking the cores of a sale. Two workers see to it that a release ends however busy those are.
+func (d *Depot) onIdleCores(ctx context.Context) context.Context {
+	if d.config.IdleCores == nil {
+		return ctx
+	}
+	return snapshot.WithWorkers(ctx, max(2, int(math.Ceil(d.config.IdleCores()*2/3))))
 }
 
 // A saving is one call of SaveAfter.

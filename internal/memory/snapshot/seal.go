@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -200,13 +201,25 @@ func sizeOf(r *io.SectionReader) int64 {
 	return r.Size()
 }
 
+type workersKey struct{}
+
+// WithWorkers returns a context under which no job of this package runs on more than so many goroutines.
+func WithWorkers(ctx context.Context, most int) context.Context {
+	return context.WithValue(ctx, workersKey{}, most)
+}
+
+func workers(ctx context.Context) int {
+	const few = 8 // a larger machine gives half of its processors, and keeps the rest for requests
+	processors := runtime.GOMAXPROCS(0)
+	most, _ := ctx.Value(workersKey{}).(int)
+	return min(max(few, processors/2), processors, cmp.Or(most, processors))
+}
+
 // inParallel calls do for 0 to n-1, and stops at the first error.
 func inParallel(ctx context.Context, n int, do func(i int) error) error {
-	const fewWorkers = 8 // a larger machine gives half of its processors, and keeps the rest for requests
 	g, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
-	processors := runtime.GOMAXPROCS(0)
-	for range min(n, max(fewWorkers, processors/2), processors) {
+	for range min(n, workers(ctx)) {
 		g.Go(func() error {
 			for ctx.Err() == nil {
 				i := int(next.Add(1) - 1)
