@@ -168,7 +168,7 @@ func (l *loop) dropRetired(f *function) {
 // nextImage returns a size that would hold any image that a spike could bring.
 func (l *loop) nextImage() (size image.Size) {
 	for _, f := range *l.functions.Load() {
-		if f.copy == plan.None && !f.filling && l.Room > 0 && f.fit.fits() {
+		if f.copy == plan.None && !f.filling && !f.outdated() && l.Room > 0 && f.fit.fits() {
 			size = size.Union(image.SizeOf(f.record.Snapshot))
 		}
 	}

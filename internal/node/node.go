@@ -202,7 +202,7 @@ func (n *node) openDepot() (*depot.Depot, error) {
 		Shortcuts: func(id snapshot.ID, unpublished ...snapshot.Manifest) depot.Shortcuts {
 			return publish.Shortcuts(n.catalog.View(), n.Name, id, unpublished)
 		},
-		IdleCores: func() float64 { return *cmp.Or(n.loop.idleCores.Load(), new(0.0)) },
+		IdleCores: func() float64 { return *n.loop.idleCores.Load() },
 		Changed:   n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})
 	if err != nil {
