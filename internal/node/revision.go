@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
@@ -58,7 +59,8 @@ func (l *loop) syncRevisions(f *function, record catalog.Function) {
 func (l *loop) paceImages(f *function) {
 	if f.copy != plan.Whole && !f.filling {
 		status := f.pool.Status()
-		l.depot.SetUnhurried(f.snapshot, status.Serving && !status.Slow && !f.takeover.Urgent(l.now()))
+		heldBack := takeover.HeldBack(time.Since(f.changedAt), status.Ready)
+		l.depot.SetUnhurried(f.snapshot, heldBack && status.Serving && !status.Slow && !f.takeover.Urgent(l.now()))
 	}
 	if id, ok := f.takeover.InHand(); ok {
 		l.depot.SetUnhurried(id, false)

@@ -250,7 +250,8 @@ func (d *deployment) paceImage() {
 		d.image(s).threads.perSecond = d.Costs.FetchThreads
 	}
 	if img := d.image(d.newest); img != nil {
-		if img.threads.perSecond = d.Costs.FetchThreads; d.source.snapshot != nil && d.source.whole && !d.takeover.Urgent(d.age()) {
+		img.threads.perSecond = d.Costs.FetchThreads
+		if d.heldBack() && d.source.snapshot != nil && d.source.whole && !d.takeover.Urgent(d.age()) {
 			img.threads.perSecond = min(1, d.Costs.FetchThreads)
 		}
 	}

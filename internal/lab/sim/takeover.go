@@ -39,6 +39,8 @@ func (d *deployment) followRelease() {
 	}
 }
 
+func (d *deployment) heldBack() bool { return takeover.HeldBack(d.now-d.changedAt, d.ready) }
+
 func (n *node) hasWhole(s *snapshot) bool {
 	img := n.image(s)
 	return img != nil && img.whole

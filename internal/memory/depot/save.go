@@ -71,12 +71,12 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 	return saved, nil
 }
 
-// onIdleCores keeps sealing from taking the cores of a sale. Two workers see to it that a release ends however busy those are.
+// onIdleCores keeps sealing from taking the cores of a sale. It gets a quarter however busy they are, or old data would be sold for long.
 func (d *Depot) onIdleCores(ctx context.Context) context.Context {
 	if d.config.IdleCores == nil {
 		return ctx
 	}
-	return snapshot.WithWorkers(ctx, max(2, int(math.Ceil(d.config.IdleCores()*2/3))))
+	return snapshot.WithWorkers(ctx, max(2, cores.All()/4, int(math.Ceil(d.config.IdleCores()*2/3))))
 }
 
 // A saving is one call of SaveAfter.

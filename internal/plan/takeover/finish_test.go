@@ -151,3 +151,9 @@ func TestCopyThatTookAMomentToGetGoingIsKept(t *testing.T) {
 	r.at(5, 2, arriving(0.11))
 	r.mayStart(2)
 }
+
+func TestSuccessorIsHeldBackOnlyBrieflyAndOnlyOnABusyNode(t *testing.T) {
+	if !HeldBack(time.Second, 4) || HeldBack(time.Second, 0) || HeldBack(5*time.Second, 4) {
+		t.Fail()
+	}
+}

@@ -11,8 +11,9 @@ import (
 const (
 	// Limit is the longest that a node serves a revision which it knows to be withdrawn, if clones succeed it.
 	Limit = 40 * time.Second
-	// hurryAfter is how long the successor's image may wait its turn, and be held back
-	// for the sake of requests. It leaves the rest of Limit for a copy at full speed.
+	// holdBackFor is enough for a slowed copy of 600 MB where there are cores to spare.
+	holdBackFor = 3 * time.Second
+	// hurryAfter is how long the successor's image may wait its turn. It leaves the rest of Limit for the copy.
 	hurryAfter = 20 * time.Second
 	// retryEvery is the gap between two attempts to load a stored copy.
 	retryEvery = time.Second
@@ -68,6 +69,12 @@ func (t *Tracker[ID]) noteWithdrawn(now time.Duration, id ID) {
 		t.withdrawnAt = map[ID]time.Duration{}
 	}
 	t.withdrawnAt[id] = now
+}
+
+// HeldBack reports whether the successor's image is filled slowly, for the sake of a node's ready instances. That ends soon:
+// on busy cores such a copy takes many times as long, and buyers get the old data meanwhile.
+func HeldBack(sinceRelease time.Duration, ready int) bool {
+	return ready > 1 && sinceRelease < holdBackFor
 }
 
 // Urgent reports whether the successor's image can wait no longer.
