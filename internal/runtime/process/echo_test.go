@@ -68,6 +68,9 @@ func inNode(t *testing.T, source string) (manifest.Function, []byte) {
 
 // inJava takes the body of main, the package of servlets, and Debian's jars.
 func inJava(t *testing.T, main, servlets string, jars ...string) (manifest.Function, []byte) {
+	if testing.Short() {
+		t.Skip("it compiles Java")
+	}
 	processtest.Need(t, "checkout-java")
 	processtest.Need(t, "numbers-java")
 	fn, artifact := processtest.Unruly(t)
@@ -106,9 +109,6 @@ func TestUnchangedServersKeepTheirConnections(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if testing.Short() && name != "node" {
-				t.Skip("it starts three JVMs")
-			}
 			t.Parallel()
 			fn, artifact := server(t)
 			cloned, replicated := warm(t, fn, artifact), packaged(t, fn, artifact)
@@ -144,6 +144,38 @@ func TestEveryWayOfAnsweringInNodeKeepsTheConnection(t *testing.T) {
 	for i, way := range ways {
 		if got := strings.TrimSpace(ask(t, in, request("POST", fmt.Sprint("/", i), "{}"))); got != port {
 			t.Errorf("%s: answered %q, want %q", way, got, port)
+		}
+	}
+}
+
+func TestEveryWayOfAnsweringInJettyKeepsTheConnection(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inJava(t, `var server = new org.eclipse.jetty.server.Server(8080);
+server.setHandler(new org.eclipse.jetty.server.handler.AbstractHandler() {
+  public void handle(String path, org.eclipse.jetty.server.Request base, HttpServletRequest request, HttpServletResponse response)
+      throws java.io.IOException {
+    base.setHandled(!path.equals("/unhandled"));
+    response.setIntHeader("Port", request.getRemotePort());
+    switch (path) {
+      case "/error" -> response.sendError(403);
+      case "/redirect" -> response.sendRedirect("/");
+      case "/large" -> response.getOutputStream().write(new byte[500000]);
+      case "/read" -> request.getInputStream().readNBytes(10);
+      case "/async" -> new Thread(request.startAsync()::complete).start();
+    }
+  }
+});
+server.start();`, "javax.servlet.http", jettyJars...)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	process.StopConnectionsAging(in)
+	ports := map[string]bool{}
+	for _, way := range []string{"/", "/error", "/redirect", "/unhandled", "/large", "/read", "/async", "/"} {
+		raw, err := in.Invoke(t.Context(), nil, request("POST", way, strings.Repeat("x", 20_000)))
+		got, _ := abi.ParseResponse(raw)
+		ports[abi.HTTPHeader(got.Header).Get("Port")] = true
+		if err != nil || len(ports) != 1 {
+			t.Fatalf("%s gave %d, %v, from the ports %v", way, got.Status, err, ports)
 		}
 	}
 }
