@@ -2,6 +2,8 @@
 
 ## One for each request
 
+This still holds for servers that return no id. The others now [keep their connections](kept-connections.md).
+
 Python's `http.server` answers 401 without reading the body. If that body holds a request, it answers that too, and on a kept-alive
 connection each later buyer got the one before's tickets. Servers that close such connections also cost requests and clones. The client had
 grown three guards by then: an idle limit, a look at the socket, and a list of statuses.
