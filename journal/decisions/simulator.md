@@ -29,7 +29,7 @@ the links included.
 
 | Costs | Value | From |
 |---|---|---|
-| CPU for a request | 161 µs gateway, 422 instance and hand-over, 62 generator | `calibrate/requests.yaml` |
+| CPU for a request | 161 µs gateway, 325 instance and hand-over, 62 generator | `calibrate/requests.yaml`. It gave 422 for the instance, which is scaled by [0.77](go-jumps.md#the-simulator) |
 | CPU for a copy | 2.06 s for the 90% random image | `calibrate/images.yaml`, split as the profile in chunks.md |
 | Sizes | 664 MB; 446 or 623 on the wire | chunks.md |
 | Fork | 4 ms, and 7 for each blank process | `BenchmarkFirstAnswer` |

@@ -166,7 +166,7 @@ func FleetCosts() Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	return Costs{
 		Hardware: Hardware{Cores: 8, Speed: 1, StandingQueue: 1300 * us}, CrowdedWake: 1200 * us,
-		GatewayCPU: 161 * us, ForwardCPU: 100 * us, InstanceCPU: 422 * us, CallCPU: 500 * us, GeneratorCPU: 62 * us,
+		GatewayCPU: 161 * us, ForwardCPU: 100 * us, InstanceCPU: 325 * us, CallCPU: 500 * us, GeneratorCPU: 62 * us,
 		FirstRunCPU: 1100 * us, HandOver: 226 * us, RequestBytes: 300, ReplyBytes: 900,
 		Fork: 4 * ms, Waiting: 2, Spawn: 7 * ms, ForkCPU: 8 * ms, Exit: 3 * ms, PrivateMB: 42,
 		OverheadMB: 42, CodeMB: 22, HeapPacked: 0.58, RestPacked: 0.36,
