@@ -36,7 +36,7 @@ was written, so the hash adds nothing against rot or against another file's byte
 cheap. They cost the same, and take longer: 0.32 to 0.36 s against 0.21 to 0.27. That is still quicker than the disk, and clones map them
 ten times as fast ([touched-memory.md](touched-memory.md)), so we kept them. From a cold disk a load took 0.33 s and 0.68 CPU seconds, with the hash.
 
-Decrypting is now the largest part, 0.18. The transport's wide cipher would need another file format, and was not tried.
+Decrypting is now the largest part, 0.18. No other cipher was tried.
 
 ## Options
 
@@ -69,6 +69,19 @@ One 32-vCPU EPYC, before 66a3f19a. Lost, in per cent. Each row is one run. All h
   and their lazy clones took requests all the same. A fault's time now follows the load's own pace.
 
 Neither fix has been timed at full size.
+
+**Where cores are short, the cache does pay.** We cut the scenario's heaps, traffic, links and disks to a third, and tripled its service time.
+Twelve cores of a Xeon whose others were overloaded; one run each, so only the last two rows, which have the same build, compare well.
+
+| | Best and worst function, lost % | Other work on those cores, CPU s |
+|---|---|---|
+| The cache as first built, 536bd6b9 | 0, 1.68 | 0 |
+| With cheaper loads and the fix of 5, 87ead01c | 0.02, 0.52 | 4 |
+| With lazy loads, waves and the fix of 4, 66a3f19a | 0.09, 1.08 | 11 |
+| With a fault's time from the load's pace | 0.14, 2.04 | 32 |
+| The same with no cache | 4.2, 11.7 | 45 |
+
+We cannot tell whether the rise after the second row comes from those changes or from the other work.
 
 ## The shop
 
