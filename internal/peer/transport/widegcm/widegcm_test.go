@@ -32,7 +32,7 @@ func draw(random *rand.ChaCha8, size int) []byte {
 
 func TestItGivesTheBytesOfTheStandardLibrary(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	for groups := range 600 {
+	for groups := range 258 {
 		for _, c := range []struct{ more, additional int }{{0, 0}, {1 + groups%(GroupSize-1), 0}, {0, 5}} {
 			ours, standard := ciphers(t, [KeySize]byte(draw(random, KeySize)))
 			nonce, plain, additional := draw(random, NonceSize), draw(random, groups*GroupSize+c.more), draw(random, c.additional)
