@@ -22,14 +22,25 @@ for those seconds, which `--wait 0` shows. One fault test had relied on the oppo
 
 ## How many at once
 
-A quarter of a site at a time made each further turn cost 1.2 to 2.5 s, so a site of four could not have had new data in force in 10 s. Every
-copy is [held to about a core](rollout.md), so all now go at once. On sites of three that took "in force" from 7.8 to 7.3 s, in one run each.
+A quarter of a site at a time made each further turn cost 1.2 to 2.5 s, so a site of four could not have had new data in force in 10 s.
+All now go at once. On sites of three that took "in force" from 7.8 to 7.3 s, in one run each.
 
 Nodes then get the image at the same moment. In a Java run that replaced all of a node's clones at once, a third to a half of the buyers were lost in the
 seconds of the change-over. A node now replaces a server's clones one at a time. **That gain was not measured by itself.**
 
-Dropping the throttle on idle cores was considered and left out. Unthrottled, a node patches the Go checkout in 0.2 to 0.4 s, against 1.0. But a
-release that lands in the ramp would then take shared cores from it.
+## The throttle: a wrong guess
+
+We kept [the throttle](rollout.md) for up to 20 s, lest a release that lands in the ramp take shared cores from it. With six nodes that
+looked right. With sixteen, the slowed copies took 7 to 17 s, ran on through the ramp, and left buyers with stale prices:
+[11 to 24% were lost](../measurements/reprice.md). We think that its one chunk at a time waits for a core, and for the host's first touch of
+each page, ten thousand times over; that was not traced. Unthrottled, a node patches the Go checkout in 0.2 to 0.4 s. So a copy is now held
+back only on a node with two instances or more, and for 3 s.
+
+## Sealing at the peak
+
+Sealing and indexing on sixteen goroutines cost 244 buyers in the second of the publish, with Node.js on twelve cores. On two thirds of the
+idle cores it cost none, and took 0.4 s longer (one run each). With a floor of two workers a publish on 32 busy cores took 8 to 10 s, so
+the floor is now a quarter of the cores.
 
 ## Left open
 
