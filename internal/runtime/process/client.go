@@ -169,9 +169,9 @@ func (c client) send(ctx context.Context, dst []byte, x roundTrip) (response []b
 		return nil, false, runtime.ErrTimeout
 	case ctx.Err() != nil:
 		return nil, false, errHungUp
-	case err != nil && x.reused != nil && !from.begun:
+	case err != nil && x.reused != nil && !framed.echoed:
 		c.kept.suspend()
-		if written == 0 || errors.Is(err, io.ErrUnexpectedEOF) && x.reused.Refused(written) {
+		if !from.begun && (written == 0 || errors.Is(err, io.ErrUnexpectedEOF) && x.reused.Refused(written)) {
 			return nil, false, errRefused
 		}
 		return nil, false, unanswered{err}

@@ -160,6 +160,17 @@ func TestALateSecondAnswerReachesNoOtherBuyer(t *testing.T) {
 	}
 }
 
+func TestLateBytesThatAreNoAnswerSuspendKeeping(t *testing.T) {
+	k := newKeeper(t)
+	k.buy("")
+	if got, err := k.post("", func(r received) { io.WriteString(r.conn, "the rest of a body\n"); r.answer("yours") }); err == nil {
+		t.Errorf("got %+v", got)
+	}
+	k.buy("")
+	k.buy("")
+	k.wantDials(3, "after stray bytes")
+}
+
 func TestOnlyTheStatusOfARejectionWithNoIDIsPassedOn(t *testing.T) {
 	k := newKeeper(t)
 	k.buy("")
