@@ -134,6 +134,56 @@ Each was an explicit error, so no promise was broken. But copies that fill a lin
 
 Not checked here: that a snapshot holds no connection, clocks and timers in clones, renewal ahead of a scheduled sale, `grace`, replicas of images, and upgrades.
 
+## Kept connections, concurrency, spares, patches and the disk cache
+
+The checker gained 17 promises and ten scenarios, which makes 59. It now also passes over the warning about half of `max_age`, so those deploys count for P55 and no longer break P69.
+
+| | | Scenarios |
+|---|---|---|
+| P86 to P88 | A kept connection gives no buyer another's answer. No request runs again because its server closed or reset the connection, and none runs from an unread body | `kept`, also as replicas |
+| P89 | Unread bodies, exceptions, hang-ups, a short keep-alive timeout and a timed-out request fail no other request | the same |
+| P90 to P92 | With a `concurrency` of 16, each request to a Go function has its own body, calls and answer. A panic or a timeout fails no other, and no more than 16 run | `lanes`, also as replicas |
+| P93 to P95 | Spares count against quota and room, and give way. None is woken past `max_age`, or answers with a former revision or secret | `spares` |
+| P96 | A clone's wall and monotonic clocks are true | all of these |
+| P97, P98 | Patched images answer rightly. A node's death in a release or a rollback costs time only | `patches` |
+| P99 to P101 | A bad cached copy costs time only. A restarted node loads from its disk. Caches are encrypted, bounded and purged | `caches` |
+| P102 | What a handler writes after its answer reaches no other buyer | `latewrites`, `latewrites-more` |
+
+The new functions run on Node.js, Jetty 9, the JDK's server and Go. A request can make its handler misbehave. Each answer says how often its connection has been used,
+how many requests were open and what the clocks read. `faults-unruly` gives three of them all the faults and commands of `faults`.
+All runs in this table had 20 cores, which builds and other tests shared.
+
+| Commit | Scenarios | Seed | Load | Verdict |
+|---|---|---|---|---|
+| 04fbf7ac | `faults`, `orphans`, `servers`, `runtimes`, `renewal` | 27020001 | about 110 | held: 110,448 requests, 38 faults, 267 commands |
+| 47f14fe4 | `kept` as clones and replicas, `lanes`, `latewrites` | 27020002 | 99 to 185 | `latewrites` **broke P102, P13 and P26:** 19 of 6,727 answers held another buyer's order. The rest held; in all 118,684 requests and 24 faults |
+| 47f14fe4 | `spares`, `caches`, `patches` | 27020003 | the same | **failed** by the new scenarios' own errors (below): P75, P99, P100 and two spoilt records. `patches` held; 22,189 requests |
+| a15f391b, before connections were kept | `latewrites` | 27020004 | the same | held: 6,731 requests |
+| a8596196 | `faults-unruly`, `churn-live`, `caches`, `latewrites-more`, `commands`, `release`, `withdraw`, `lingering` | 27020005 | 239 to 398 | `latewrites-more` **broke P102** in 18 of 6,720 answers, and P13 and P26. In `caches` the judge missed a spoilt record (below). The rest held; in all 155,739 requests and 63 faults |
+| 6d0911a7 | `caches`, to find what a restarted node receives | 27020007 | 144 to 243 | held |
+| 366a35bb | `caches`, and both of late writes after their fix | 27020009 | 141 to 202 | late writes held: 13,789 requests. `caches` was judged to **break P100,** wrongly (below) |
+| 366a35bb | the first step of `caches`, twice, to count each connection's bytes | 27020011 | 188 to 228 | held |
+| 366a35bb | `caches`, with P100's count replaced | 27020009 | 166 to 434 | held |
+| 018eec62 | all 59, six at a time; stopped after 37 to free the machine | 27020102 | 120 to 726, median 434 | **failed:** `faults` and `churn-live` **broke P22,** and `patches` **broke P63.** The other 34 held; in all 743,905 requests, 231 faults and 1,001 commands, with no wrong answer. The judge noticed all 754 spoilt records. It excuses P46 near a cut: two nodes that had sold 1 and 68 times in their last 2 s were powered off while no other node heard them, which is J7 |
+
+**The late writes were the product's fault,** and came with kept connections. An answer's header returned its request's id, but that vouched for too little.
+Jetty uses one response object for all requests of a connection. So what a timer wrote through it, up to 24 ms after its own answer, became the next buyer's whole answer,
+the start of its body, or one of its headers. In Node.js a second answer, written to the socket by hand, landed between the next answer's header and its body.
+The same answers broke the promises that go by their fields: P18 to P20, P57, P71, P81 and P97. c4b2a370 fixed both. The JDK's server and Go showed neither.
+
+**P22 and P63 broke at a load of 500 to 726.** Of 736,009 requests, 59 came up to 1.3 s after their bound. The 28 that were looked at were `node_lost`. Many more such errors came
+0.2 s before the bound, and those gateways at times gave no answer at all for 0.2 to 0.5 s. So starvation is the likely cause, but the margin is thin. In `faults` they had waited the whole 7 s
+while two nodes were frozen, which fits a peer now being given up to 8 s. In `patches`, 64 of 689 requests to Jetty got 429 during a rollback. All three functions became at least
+15 times slower in the same second, and local clones took 2.4 to 4.3 s. That fits starvation too, but three rollbacks began in that second, and the two were not told apart.
+
+**The new scenarios' errors.** `caches` counted spares as instances, and so asked for more than the quota or a node's room: that was P99. It now asks for three.
+A secret's rotation rightly gives the same data a second revision, which P75 forbade. Such a function is now left to P58 and P95, and its records are no longer spoilt for P55 and P75.
+P100 wants a restarted node to receive under half of what it has cached, and counted the three tests of its link's speed, 12 MiB each. It now leaves those connections out, with the same limit.
+With 73 MB cached a node then received 12 MB, and 98 MB once its cache was deleted.
+
+Not checked here: scaling by idle cores, how many bytes a patch saves or that one was used, a disk that hangs, that functions share no chunk, Tomcat, Jetty's asynchronous requests,
+database sessions under `concurrency`, and the limits on outbound connections.
+
 ## The quota
 
 In both records each extra process appeared within 10 ms after a real instance on the same node, and ended before that one was ready. The nodes' events show four instances.
