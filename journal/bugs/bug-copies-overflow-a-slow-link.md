@@ -19,5 +19,5 @@ and dropped everybody's packets. A connection that waits to send one again is si
 
 The clamp alone was the wrong guess. The kernel seems to set it again from the buffer's size.
 
-**Left open.** The run that showed the 502s has not been repeated here. A node that is alone in its site measures no rate. On a long path each stream may still fill the link by
+**Left open.** The run that showed the 502s has not been repeated here. A node that is alone in its site measures no rate, and a test on cores that are nine tenths busy is not used. On a long path each stream may still fill the link by
 itself, and nothing is dealt out for a site's link.

@@ -1,6 +1,6 @@
 # Copies on shared cores take turns
 
-This was removed when heat became a [prediction](prediction.md), which says what that cost.
+This was removed when heat became a [prediction](prediction.md), and [has come back](#what-01-did-better).
 
 **Problem.** With real processes on one machine `crowded-24` lost 10 to 14%, and on `burst-16` the rival `doubling` lost less than we
 did. The tree assumes that each receiver brings its own cores, so it starts every copy at once. Fourteen copies on one machine then all
@@ -63,3 +63,41 @@ overlapped. They now run as before, with `--neighbours=0`. Turns meet faults in 
 Random fault schedules now run on shared cores too, and one in a thousand ended a scale request at 41 of 42. A site's only holder had
 nine rights and room for eight. The planner took that for a lack of rights, and so gave the image to no node that had none; and rights move
 only to nodes with the image. Starting every copy at once had hidden it. Full holders with rights to spare now count as a lack of room.
+
+## What 0.1 did better
+
+Waves, pushing and the old rule for lazy clones had gone together, and c10dbb62 lost more than 0.1 wherever the image had to move. So each was taken out of 0.1 alone.
+
+**Test bed:** 32-vCPU EPYC virtual machines whose hosts had other tenants, evicted, the scenarios' own seeds. **Each figure is one run.** In those marked * the virtual
+cores waited long for the host's.
+
+| 0.1, lost, % | `burst-16` | `stadium-20` |
+|---|---|---|
+| as released | invalid*; 6.3 to 8.4 earlier | 3.1*; 0.3 to 1.6 earlier |
+| without waves | 10.7 | 5.0 |
+| without lazy clones | 6.1 | 1.0 |
+
+**It was the waves.** Without them, pushing lost as much as pulling does. Its lazy clones gained nothing.
+
+### The new rule
+
+Nodes now find out who shares their cores, so there is no flag. A site sets aside 6 ns of its share of them for each byte of a copy at its link's speed, or 12 when there is no scale request.
+So slow links get no waves, and neither do machines of their own. A site that imports runs one copy at first, and offers as many doors.
+
+| Lost, % | no waves | 3 ns | 6 ns | 12 ns |
+|---|---|---|---|---|
+| `burst-16` | 9.6, with the new records alone | 7.8 | 10.9*; **5.9** with seed 301 | 6.0 |
+| `orphans-16` | | 9.8, with two importers | **9.8** | |
+| `stadium-20` | | | 3.4; `full-only` 0.44 | **0.73** |
+| `varied/crowded-24` | | | 2.8 | **3.0** |
+| `varied/slow-links-16` | | | 1.4 | |
+| `one-show-16` | | | 5.0 | |
+
+With 6 ns `burst-16`'s request was ready after 1.5 s, and with 12 after 1.8, which is why a request gets the larger waves.
+
+**Wrong guess: the median of the measured links would do.** Speed tests on shared cores gave 4.6 to 10 Gbit/s for equal links, and the waves came out so large that they held nothing back. The best is used.
+
+**Wrong guess: clones that start just before the end are free.** In the simulator they gain. In `stadium-20` a copy took 3.0 CPU seconds with them and 2.4 under `full-only`, and instances took
+more CPU too. So on shared cores they now start only beside a copy of over 2 s. The table is from before that change.
+
+`varied/slow-links-16` loses 0.4% in the simulator, and lost 1.4% here, as 0.1 did. Why real lazy clones add so little there was not found.
