@@ -53,3 +53,5 @@ The node's side takes 160 to 190 µs at 280 requests a second, and 80 to 120 at 
 a sixth the socket's calls and a fifth parsing the answer. A parser of our own could save about 25 µs, and was not built.
 
 Jetty 10 and later, Undertow and Netty get a connection for each request. Spring Boot was not tried, since it could not be installed; its Tomcat was.
+
+**A cost that remains.** A handler that finishes its answer and then works on, without returning, holds up the next request on its connection. `FORKTREE_KEEP_ALIVE: off` avoids that.
