@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/aes"
 	"crypto/cipher"
 	"crypto/tls"
 	"encoding/binary"
@@ -8,8 +9,6 @@ import (
 	"io"
 	"net"
 	"sync"
-
-	"github.com/forktree/forktree/internal/peer/transport/widegcm"
 )
 
 // What the accepting end of a Pages connection sends after the handshake goes in records of our own:
@@ -23,6 +22,8 @@ import (
 const (
 	exporterLabel = "EXPORTER-forktree pages from the accepting end"
 
+	keyBytes, nonceBytes, tagBytes = 16, 12, 16
+
 	recordHeadBytes = 4
 	maxPlainBytes   = 64 << 10
 	// lookAheadBytes are read beyond a record, so that the short ones between two chunks cost no system call.
@@ -35,20 +36,24 @@ var errBadRecord = errors.New("a record from the peer is damaged")
 type sequence struct {
 	aead  cipher.AEAD
 	next  uint64
-	nonce [widegcm.NonceSize]byte
+	nonce [nonceBytes]byte
 }
 
 func newSequence(state tls.ConnectionState) (sequence, error) {
-	key, err := state.ExportKeyingMaterial(exporterLabel, nil, widegcm.KeySize)
+	key, err := state.ExportKeyingMaterial(exporterLabel, nil, keyBytes)
 	if err != nil {
 		return sequence{}, err
 	}
-	aead, err := widegcm.New([widegcm.KeySize]byte(key))
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return sequence{}, err
+	}
+	aead, err := cipher.NewGCM(block)
 	return sequence{aead: aead}, err
 }
 
 func (s *sequence) takeNonce() []byte {
-	binary.BigEndian.PutUint64(s.nonce[widegcm.NonceSize-8:], s.next)
+	binary.BigEndian.PutUint64(s.nonce[nonceBytes-8:], s.next)
 	s.next++
 	return s.nonce[:]
 }
@@ -82,9 +87,6 @@ func (b *Batch) Add(p []byte) {
 	}
 	for len(p) > 0 {
 		size := min(len(p), maxPlainBytes)
-		if size > lookAheadBytes {
-			size -= size % widegcm.GroupSize
-		}
 		*b.held = b.records.aead.Seal(binary.BigEndian.AppendUint32(*b.held, uint32(size)), b.records.takeNonce(), p[:size], nil)
 		p = p[size:]
 	}
@@ -128,7 +130,7 @@ type recordReader struct {
 	unread  []byte // the part of buffer that has come and has not been opened
 	plain   []byte // the part that has been opened and not taken
 	damaged bool
-	buffer  [recordHeadBytes + maxPlainBytes + widegcm.TagSize + lookAheadBytes]byte
+	buffer  [recordHeadBytes + maxPlainBytes + tagBytes + lookAheadBytes]byte
 }
 
 func (r *recordReader) Read(p []byte) (int, error) {
@@ -139,7 +141,7 @@ func (r *recordReader) Read(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if len(sealed)-widegcm.TagSize <= len(p) {
+		if len(sealed)-tagBytes <= len(p) {
 			opened, err := r.open(p, sealed)
 			return len(opened), err
 		}
@@ -173,7 +175,7 @@ func (r *recordReader) next() (sealed []byte, err error) {
 	if size == 0 || size > maxPlainBytes {
 		return nil, errBadRecord
 	}
-	end := recordHeadBytes + int(size) + widegcm.TagSize
+	end := recordHeadBytes + int(size) + tagBytes
 	if err := r.fill(end); err != nil {
 		return nil, err
 	}
