@@ -232,7 +232,8 @@ func (c *session) rest(more <-chan struct{}, longest time.Duration) error {
 
 // refuse tells the child to look elsewhere, and returns the reason.
 func (c *session) refuse(reason error) error {
-	c.conn.Write(refusalFrame(source.NoSnapshot))
+	c.out = append(c.out, refusalFrame(source.NoSnapshot)...)
+	_ = c.flush() // the session ends either way
 	return reason
 }
 
