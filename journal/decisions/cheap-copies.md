@@ -25,8 +25,8 @@ being profiled, to 2.34.
 
 - **Records of our own.** TLS still makes the handshake, and carries what the child says. The parent's bytes go in records that hold a whole chunk, under an exported
   key. They are encrypted straight from the image, and decrypted straight into the buffer that is hashed. By itself that is the second row.
-- **AES-GCM on 256-bit vectors.** Go's uses 128 bits. Ours seals 5.5 GB/s where Go's seals 2.8 (`BenchmarkSeal`). It takes only messages of whole groups of 256 bytes,
-  and leaves all else to Go's, so it has no code for tails. Both give the same bytes, which a test checks.
+- **AES-GCM on 256-bit vectors, which lost** (51d75b26, removed in 1029cc39). Go's uses 128 bits. Ours sealed 5.5 GB/s where Go's seals 2.8, and gave the same bytes. By itself
+  that is the first row. It was too little for hand-written assembly that guards every snapshot's secrets. **The figures on this page include it.**
 - **The link model takes a batch without copying it** (0e464a58). That copy was 0.11 s. It is a gain for one machine only.
 - **A window is refilled in eight lots,** where each run of four chunks had a packet of its own. And the model's sockets use Reno, since BBR paced again what the model had paced.
   Neither was measured by itself.

@@ -98,6 +98,6 @@ With 6 ns `burst-16`'s request was ready after 1.5 s, and with 12 after 1.8, whi
 **Wrong guess: the median of the measured links would do.** Speed tests on shared cores gave 4.6 to 10 Gbit/s for equal links, and the waves came out so large that they held nothing back. The best is used.
 
 **Wrong guess: clones that start just before the end are free.** In the simulator they gain. In `stadium-20` a copy took 3.0 CPU seconds with them and 2.4 under `full-only`, and instances took
-more CPU too. So on shared cores they now start only beside a copy of over 2 s. The table is from before that change.
+more CPU too. So on shared cores they now start only beside a copy of over 2 s. The table is from before that change, and has the [faster cipher](cheap-copies.md) that was later removed.
 
 `varied/slow-links-16` loses 0.4% in the simulator, and lost 1.4% here, as 0.1 did. Why real lazy clones add so little there was not found.
