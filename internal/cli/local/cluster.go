@@ -19,11 +19,12 @@ type Cluster struct {
 	// Nodes are in order of site, then of number.
 	Nodes []*Node
 
-	home      string
-	state     state
-	joinToken string
-	detach    bool
-	ports     PortClaim
+	home        string
+	state       state
+	joinToken   string
+	detach      bool
+	ownSessions bool
+	ports       PortClaim
 }
 
 // Home is the cluster's FORKTREE_HOME.

@@ -29,6 +29,10 @@ type Config struct {
 	// Detach lets the nodes outlive this process. Without it the kernel kills
 	// them when this process dies, however that happens.
 	Detach bool
+	// OwnSessions gives each node a session, as Detach and systemd do. Where the kernel shares processors between
+	// sessions, all nodes together would otherwise weigh as much as one server. It is off so that the nodes cannot starve
+	// the process that started them; turn it on to measure. journal/decisions/cores.md has the figures.
+	OwnSessions bool
 }
 
 // A NodeSpec says how one node is started, the first time and every time after.

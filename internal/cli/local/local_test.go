@@ -49,7 +49,7 @@ func TestClaimedPortsAreNotHandedOutAgain(t *testing.T) {
 }
 
 func TestRecycledPIDIsNeverSignalled(t *testing.T) {
-	bystander, err := spawn(exec.Command("sleep", "600"), false)
+	bystander, err := spawn(exec.Command("sleep", "600"), false, false)
 	if err != nil {
 		t.Fatal(err)
 	}

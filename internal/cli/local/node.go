@@ -153,7 +153,7 @@ func (n *Node) start() error {
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = n.path(""), log, log
 	cmd.Env = append(os.Environ(), n.Env...)
-	if n.process, err = spawn(cmd, n.cluster.detach); err != nil {
+	if n.process, err = spawn(cmd, n.cluster.detach, n.cluster.ownSessions); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
 	return writeJSON(n.path(processFile), n.process)

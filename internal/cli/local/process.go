@@ -28,8 +28,8 @@ var bootID = sync.OnceValue(func() string {
 })
 
 // spawn starts cmd in a process group of its own, and reaps it when it ends.
-func spawn(cmd *exec.Cmd, detach bool) (process, error) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+func spawn(cmd *exec.Cmd, detach, ownSession bool) (process, error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !ownSession, Setsid: ownSession, Pdeathsig: syscall.SIGKILL}
 	if detach {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}

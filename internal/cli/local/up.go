@@ -42,7 +42,7 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.detach = config.Detach
+	c.detach, c.ownSessions = config.Detach, config.OwnSessions
 	if err := c.create(config); err != nil {
 		return nil, errors.Join(err, c.Down())
 	}
@@ -117,7 +117,7 @@ func (c *Cluster) revive(ctx context.Context, config Config) error {
 		return fmt.Errorf("%s holds a cluster with sites of %v nodes, and %d of its %d nodes stopped; ask for that shape to restart what is stopped, or run `forktree down` to delete it all",
 			c.home, c.state.Sites, stopped, len(c.Nodes))
 	}
-	c.detach = config.Detach
+	c.detach, c.ownSessions = config.Detach, config.OwnSessions
 	return c.startDead(ctx)
 }
 

@@ -98,7 +98,8 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	rtt := r.Scenario.SiteRTTs()
 	config := local.Config{
-		Home: filepath.Join(r.scratch, "home"), Sites: fleet.Sites, Binary: r.Binary, Customize: r.customize,
+		OwnSessions: true,
+		Home:        filepath.Join(r.scratch, "home"), Sites: fleet.Sites, Binary: r.Binary, Customize: r.customize,
 		Links: &linkmodel.Spec{
 			SiteMbit: fleet.SiteLinkMbit, NodeMbit: fleet.NodeLinkMbit, NodeRTT: fleet.NodeRTT,
 			SiteRTT: func(a, b string) time.Duration { return rtt[siteIndex[a]][siteIndex[b]] },

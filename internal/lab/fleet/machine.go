@@ -9,10 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
@@ -335,25 +333,11 @@ func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
 		return nil, err
 	}
 	m.cpu.Generator = cmd.Process.Pid
-	favour(cmd.Process.Pid)
 	if err := generator.Begin(m.zero); err != nil {
 		generator.Kill()
 		return nil, fmt.Errorf("start the load: %w", err)
 	}
 	return generator, nil
-}
-
-// favour keeps a busy node from delaying the load that judges it, where this
-// process has the right to. Real buyers do not share the node's cores.
-func favour(pid int) {
-	const niceness = -15
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, thread := range threads {
-		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			syscall.Setpriority(syscall.PRIO_PROCESS, id, niceness)
-		}
-	}
-	os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), []byte(strconv.Itoa(niceness)), 0)
 }
 
 func (m *machine) now() time.Duration { return time.Since(m.zero) }
