@@ -57,7 +57,8 @@ type conn struct {
 // A call is one that this node has made. Whoever takes it out of conn.calls ends it.
 type call struct {
 	message
-	writing atomic.Bool // the caller itself is in a write
+	limit   time.Duration // the age of the connection at which it is given up
+	writing atomic.Bool   // the caller itself is in a write
 
 	ended sync.WaitGroup
 	reply []byte
@@ -211,7 +212,7 @@ func (c *conn) ping() {
 }
 
 func (c *conn) call(ctx context.Context, timeout time.Duration, parts [][]byte) ([]byte, error) {
-	call := &call{message: message{kind: kindCall, parts: parts}}
+	call := &call{message: message{kind: kindCall, parts: parts}, limit: c.age() + timeout}
 	call.ended.Add(1)
 	c.mu.Lock()
 	c.lastID++
@@ -369,8 +370,26 @@ func (c *conn) check() bool {
 	}
 	if c.silence > deadAfter+roundTrip+c.stutter() {
 		c.close()
+	} else if c.silence > deadAfter+roundTrip {
+		c.giveUpNearLimit()
 	}
 	return true
+}
+
+// giveUpNearLimit keeps patience with a silent peer from using the last deadAfter of any call's time.
+// This node may be starved too, and needs some of that to pass the failure on.
+func (c *conn) giveUpNearLimit() {
+	var near []*call
+	c.mu.Lock()
+	for _, call := range c.calls {
+		if call.limit < c.age()+deadAfter {
+			near = append(near, call)
+		}
+	}
+	c.mu.Unlock()
+	for _, call := range near {
+		c.giveUp(call)
+	}
 }
 
 // stutter is as it was when the present silence began.

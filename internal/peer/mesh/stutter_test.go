@@ -31,7 +31,7 @@ func TestStarvedPeerIsNotTakenForDead(t *testing.T) {
 		defer server.Close()
 		go caller.Accept(near, "peer")
 		go server.Accept(starved, "caller")
-		callThrough := func(stall time.Duration) error {
+		callThrough := func(stall, limit time.Duration) error {
 			time.Sleep(50 * time.Millisecond)
 			starved.until.Store(time.Now().Add(stall).UnixNano())
 			link := caller.conn("peer")
@@ -41,16 +41,20 @@ func TestStarvedPeerIsNotTakenForDead(t *testing.T) {
 					time.Sleep(watchTick)
 				}
 			}()
-			_, err := caller.Call(t.Context(), "peer", time.Minute)
+			_, err := caller.Call(t.Context(), "peer", limit)
 			return err
 		}
 		for stall := 500 * time.Millisecond; stall <= 4*time.Second; stall += 500 * time.Millisecond {
-			if err := callThrough(stall); err != nil {
+			if err := callThrough(stall, time.Minute); err != nil {
 				t.Fatalf("a stall of %v, after shorter ones, gave %v", stall, err)
 			}
 		}
+		began := time.Now()
+		if err := callThrough(6*time.Second, 5*time.Second); !errors.Is(err, ErrNoReply) || time.Since(began) > 4*time.Second {
+			t.Errorf("a call with a limit of 5 s gave %v after %v", err, time.Since(began))
+		}
 		time.Sleep(time.Minute)
-		if err := callThrough(deadAfter + time.Second); !errors.Is(err, ErrNoReply) {
+		if err := callThrough(deadAfter+time.Second, time.Minute); !errors.Is(err, ErrNoReply) {
 			t.Errorf("a minute later, a freeze gave %v", err)
 		}
 	})
