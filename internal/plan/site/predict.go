@@ -123,8 +123,12 @@ func (s *survey) markLate(supply *heat.Supply) {
 	if !ever || s.hold.Mode != "" || s.pins != nil || s.plan.Spreading {
 		return
 	}
+	worthWaiting := enough + enough/4 + tuning.RightsMove
+	if s.fullMinimumHolders() > 1 { // its instances cannot move later
+		worthWaiting += tuning.OrderLasts
+	}
 	for _, n := range s.members {
-		n.late = n.receiving() && !n.fast() && s.predict(n).Serves > enough+enough/4+tuning.RightsMove
+		n.late = n.receiving() && !n.fast() && s.predict(n).Serves > worthWaiting
 	}
 }
 
