@@ -13,3 +13,4 @@ No gateway can do better, so the test was wrong.
 | **Allow it only until that gateway has reported a loss** | Chosen. It follows from cause and effect, and needs no time |
 
 That alone would pass a gateway that notices the end only at its next write. `TestNoCallIsSentOnceAPeersEndHasArrived` closes the gap, on a clock that stands still.
+A second reading found that this covers the mesh but not a whole gateway, so the allowance also ends 250 ms after the kill.

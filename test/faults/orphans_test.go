@@ -116,7 +116,7 @@ func TestHundredsOfOrphansAreRescuedByAnotherHolder(t *testing.T) {
 	}
 	for _, r := range b.buyers.Stop() {
 		// The parent may have been running some of them itself.
-		if r.MayHaveRun && (r.Code != "node_lost" || r.Sent > max(killedAt, knewAt[r.Node])) {
+		if r.MayHaveRun && (r.Code != "node_lost" || r.Sent > min(max(killedAt, knewAt[r.Node]), killedAt+250*time.Millisecond)) {
 			t.Fatalf("a request that was in a clone failed: %+v", r)
 		}
 	}
