@@ -373,3 +373,6 @@ Those that are still open are the [known issues](../../docs/known-issues.md). [p
 - [Reserved addresses](bug-reserved-addresses-not-restored.md): a server that reserved more addresses than the machine has memory could not be restored
 - [Rolling restart](bug-rolling-restart-refused-orders.md): a rolling restart refused orders beside free room
 - [Offers](bug-offers-hid-a-healthy-holder.md): sources that only made offers hid a healthy holder
+- [Embedded files](bug-embedded-dotenv.md): a Go function embedded and served an ignored `.env`
+- [Slow links](bug-copies-overflow-a-slow-link.md): copies overflowed a slow link's queue
+- [A test of orphans](bug-test-of-orphans-wants-instant-news.md): it wanted the news of a death to take no time

@@ -51,16 +51,35 @@ Read these first, in this order.
 - [surges](surges.md): copying on the first sign of a spike, before its size is known
 - [working-set](working-set.md): sending first what requests read, and when a lazy clone pays
 - [touched-memory](touched-memory.md): a reserve of touched memory for the next image
-- [overwriting](overwriting.md): one image in another's memory, and why the disk is no second tier
+- [overwriting](overwriting.md): one image in another's memory, and why the disk was no second tier. **Superseded** in that by [disk-cache](disk-cache.md)
 - [small-machines](small-machines.md): copying is short of CPU there, not of bandwidth
 - [stalls](stalls.md): busy parents that looked dead
 - [swamped-holders](swamped-holders.md): a burst that never ended, and a slow start for forwarding
 - [uneven-nodes](uneven-nodes.md): moving rights at a full quota
 - [next-request](next-request.md): handing an instance its next request early
 - [request-path](request-path.md): most of a request's cost was waking threads
-- [waves](waves.md): nodes that shared cores took turns to copy
+- [waves](waves.md): nodes that share cores take turns to copy, which is what 0.1 did better
 - [rollout](rollout.md): a release under load
 - [refusals](refusals.md): requests refused with time to spare
+
+## Real checkouts
+
+- [kept-connections](kept-connections.md): using a server's connection again, only where its answer proves whose it is
+- [keeping-compiled-code](keeping-compiled-code.md): a warm-up that rehearses what a clone will meet
+- [cheap-starts](cheap-starts.md): mapping by the kernel, and frozen spares
+- [go-lanes](go-lanes.md): several requests in one Go instance
+- [go-jumps](go-jumps.md): a request's CPU, beside nginx and native Go
+- [outbound-connections](outbound-connections.md): connections follow the calls that are open
+- [payments-and-reprices](payments-and-reprices.md): measuring checkouts that pay, and prices that change
+
+## Fewer bytes, from nearer
+
+- [patches](patches.md): a chunk travels once, and a moved heap travels as deltas
+- [ready-through-a-release](ready-through-a-release.md): standby images stay usable until their successors are whole
+- [disk-cache](disk-cache.md): images on the nodes' disks
+- [hot-chunks](hot-chunks.md): only a server's hot chunks in memory, which did not win
+- [cheap-copies](cheap-copies.md): what a copy costs, pass by pass
+- [round-trips](round-trips.md): slow start and handshakes in a burst
 
 ## Beyond the main job
 
@@ -73,7 +92,7 @@ Read these first, in this order.
 - [memory-order](memory-order.md): a clone's memory, whatever order the kernel reports in
 - [fast-clones](fast-clones.md): a server's clones share memory, and are warm, with no tuning
 - [restored-state](restored-state.md): what CRIU needs, what it loses, and what a clone could hide
-- [server-connections](server-connections.md): one connection for each request, and a relay that does not answer for the host
+- [server-connections](server-connections.md): one connection for each request, and a relay that does not answer for the host. **Superseded** in part by [kept-connections](kept-connections.md)
 - [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends. **Partly superseded** by clone-contract-servers: the node no longer reads calls to tell whether a reload failed
 - [file-identity](file-identity.md): device numbers, locks, links and listings in a clone
 - [images](images.md): a container image's files inside its snapshot

@@ -2,6 +2,9 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
+- [servers-on-sale](servers-on-sale.md): Node.js and Java in the on-sale, with and without payments
+- [reprice](reprice.md): new prices before the ramp and at the peak
+- [burst-on-machines-0.3](burst-on-machines-0.3.md): the burst on 32 machines, in turn with 0.2
 - [c10dbb62](c10dbb62.md): the on-sale and the burst at 0.2.0
 - [cost-of-fixes](cost-of-fixes.md): 0.2 before and after its bugs were fixed
 - [performance-0.1-and-0.2](performance-0.1-and-0.2.md): every policy and target of 0.1, the simulator, and 32 machines with standby
