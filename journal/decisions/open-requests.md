@@ -63,5 +63,17 @@ Telling requests apart by their paths would spare some starts, but seven differe
 
 - A burst of slow requests is served only if it can be noticed and a start can end within 7/8 of the deadline.
 - One slow request on a function's only lane, amid heavy quick traffic, can start an instance for each request that queues behind it, when a second start would come too late. They go after four start times.
-- Long polls still bring too many instances: with a quota of 16, 20 to 31 starts in 25 s, as against 28 and 29 before. An instance counts as busy whenever it has a request, since nothing says whether that sleeps.
-  It would take each instance's processor time, which the runtimes do not report.
+- Long polls brought 20 to 31 starts in 25 s, until instances were [sized by processor time](cores.md).
+
+## Other sites, and successors
+
+On a test's clock (`gateway/fullsite_test.go`, `sizing_test.go`):
+
+| Seen | The missing term | After |
+|---|---|---|
+| With 28 slow requests open and room for 32, 1.1 to 2.7% were refused beside an empty site | Shares count the nearest sites' unused instances, and a client waits for a start there | 0 to 3 refused with the first; none with both |
+| With a deadline of 20 s, requests waited up to 5 s beside another site's idle replicas | A peer hands them back for any site's free lanes, and those sites are drawn first | none waited 3 s |
+| In 3 runs of 109, eight quick requests were refused 30 ms before an instance was ready | Long requests can speak for every lane before any is overdue | none in 121 |
+| A lone replica that used up its memory left a whole start of refusals: 37 of 513 | Its growth is followed two start times ahead, and the site wants one more meanwhile | none; none of 260 on real nodes |
+
+Letting that replica serve past nine tenths of its limit was not built, since it would turn refusals into killed requests. When it ends, its own node may still start one that is not needed.
