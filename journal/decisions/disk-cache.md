@@ -65,10 +65,19 @@ One 32-vCPU EPYC, before 66a3f19a. Lost, in per cent. Each row is one run. All h
 **So the cache is not what saved this scenario,** as we had expected it to be. It had all the images in place in half the time, but lost more. Two of our guesses were wrong:
 
 - That a load slows nothing else. Eight loads and four copies began together, outside the waves. Loads now go first, and keep to them.
-- That a fault from the disk takes 0.4 ms. In the first row, memory that the virtual machine had never touched made loads take 1.7 to 1.9 s,
-  and their lazy clones took requests all the same. A fault's time now follows the load's own pace.
+- That a fault from the disk takes 0.4 ms. In the first row, loads took 1.7 to 1.9 s, probably for memory that the virtual machine had never touched,
+  and their lazy clones started all the same. A fault's time now follows the load's own pace.
 
-Neither fix has been timed at full size.
+With both fixes, at 991b1a0d, on the same kind of machine and with new seeds. The two were not timed apart at this size.
+
+| Seed | rock | The other four | p99, ms | Nodes' CPU, s |
+|---|---|---|---|---|
+| 111, the first run on a new machine, whose host was crowded | 0.30 | 0 | 23 to 182 | 241 |
+| 112 | 0 | 0 | 19 to 62 | 206 |
+| 113 | 0 | 0 | 16 to 22 | 191 |
+| 114 | 0 | 0 | 25 to 35 | 207 |
+
+A new machine's first sale is still the weak one: three of its loads took 0.9 to 1.2 s.
 
 **Where cores are short, the cache does pay.** We cut the scenario's heaps, traffic, links and disks to a third, and tripled its service time.
 Twelve cores of a Xeon whose others were overloaded; one run each, so only the last two rows, which have the same build, compare well.
