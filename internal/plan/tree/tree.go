@@ -55,6 +55,7 @@ type growing struct {
 	Member
 	source bool
 	takes  map[*growing]int // streams, by parent
+	depth  int              // on the present stripe
 	turn   int              // breaks ties, differently on each stripe
 	delay  time.Duration    // until the present stripe reaches it at full speed
 }
@@ -82,11 +83,11 @@ func Striped(r Request) Tree {
 		attached := slices.Clone(sources)
 		for _, j := range order {
 			edge := Edge{Parent: Outside, Child: j.Name}
-			j.delay = 0
+			j.delay, j.depth = 0, 0
 			if parent := r.bestParent(attached, j, stripe); parent != nil {
 				parent.Streams++
 				j.takes[parent]++
-				j.delay = r.delay(parent, j)
+				j.delay, j.depth = r.delay(parent, j), parent.depth+1
 				edge.Parent = parent.Name
 			}
 			t[stripe] = append(t[stripe], edge)
@@ -105,11 +106,7 @@ const crossing = 40 * time.Millisecond
 
 func (r Request) delay(parent, child *growing) time.Duration {
 	roundTrip := r.RoundTrip(parent.Name, child.Name)
-	delay := max(parent.delay, rampUp*roundTrip) + roundTrip/2
-	if !r.Machines {
-		delay += crossing
-	}
-	return delay
+	return max(parent.delay, rampUp*roundTrip) + roundTrip/2
 }
 
 // overload is how much longer than Transfer the member would take to send so many streams.
@@ -124,6 +121,10 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 	for _, p := range attached[:len(r.Sources)] {
 		fewest = min(fewest, child.takes[p])
 	}
+	deepest := 0
+	for _, p := range attached {
+		deepest = max(deepest, p.depth)
+	}
 	for _, p := range attached {
 		streams := p.Streams + 1
 		if p.source {
@@ -135,6 +136,10 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		if r.Machines {
 			// One pair of machines may carry less than either's link does.
 			cost += time.Duration(child.takes[p]) * r.Transfer / time.Duration(3*r.Stripes)
+		} else if r.overload(p, streams) > 0 {
+			cost += time.Duration(deepest) * crossing // a shallower tree is no reason to overload a link
+		} else {
+			cost += time.Duration(p.depth) * crossing
 		}
 		if r.Machines && p.source {
 			// Any holder may be busy a moment from now, and a child can turn only to those that it has.
