@@ -70,6 +70,8 @@ Read these first, in this order.
 - [go-lanes](go-lanes.md): several requests in one Go instance
 - [go-jumps](go-jumps.md): a request's CPU, beside nginx and native Go
 - [outbound-connections](outbound-connections.md): connections follow the calls that are open
+- [cores](cores.md): starting no instance that cannot add answers
+- [starved-fleet](starved-fleet.md): planners that back off, so that a starved fleet comes to rest
 - [payments-and-reprices](payments-and-reprices.md): measuring checkouts that pay, and prices that change
 
 ## Fewer bytes, from nearer
