@@ -15,6 +15,8 @@ once the request was ready, and in the rows marked light it was a twentieth. **N
 | A request that is met is reported at once; as built, at full load | 0.96 | **0.99** |
 | The same, with a holder in every site | 0.56 | **0.43**, by lazy clones |
 
+With seeds 401 to 405, at cce0a3d6, it was ready after 1.04, 0.98, 1.04, 0.98 and 0.93 s. By then the time to cross a site could no longer justify overloading a link, as a property test had caught it doing.
+
 - **More connections.** Each begins with ten packets, so four times as many save two round trips. In `burst-16` they alone took 0.83 s to 0.78. Their number follows the bytes
   that the path holds, so a slow or short path gets none, and neither does a small image.
 - **Shorter queues.** A chunk enters a site at one node and leaves from another, and waited in that pair's window. The 40 ms cover a peer that is kept from its cores. With
