@@ -75,6 +75,9 @@ A patch is a small snapshot. Up to 2 MB it comes straight from the nodes that st
 gave for the image, and is applied as it arrives. A copy that requests wait for gives it 50 ms and then fetches chunks beside it. Any other
 copy does so after 2 s with no chunk of it. Those two times were reasoned, not tuned.
 
+At first a snapshot that was in the disk cache got no patch. A rollback to it then raced the disk against the network, and sent 18 MB of 42.
+A node that holds the revision before now always takes the patch.
+
 Each chunk that is made is checked against the new snapshot's root, so a wrong patch or base costs time. Stored copies are written whole,
 the second one from the patch, so none depends on a base. The price is that the second node compresses the image again.
 

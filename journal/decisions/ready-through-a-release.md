@@ -28,13 +28,20 @@ All now go at once. On sites of three that took "in force" from 7.8 to 7.3 s, in
 Nodes then get the image at the same moment. In a Java run that replaced all of a node's clones at once, a third to a half of the buyers were lost in the
 seconds of the change-over. A node now replaces a server's clones one at a time. **That gain was not measured by itself.**
 
-## The throttle: a wrong guess
+## Sixteen nodes on one machine: two wrong guesses, and a miss
 
 We kept [the throttle](rollout.md) for up to 20 s, lest a release that lands in the ramp take shared cores from it. With six nodes that
-looked right. With sixteen, the slowed copies took 7 to 17 s, ran on through the ramp, and left buyers with stale prices:
-[11 to 24% were lost](../measurements/reprice.md). We think that its one chunk at a time waits for a core, and for the host's first touch of
-each page, ten thousand times over; that was not traced. Unthrottled, a node patches the Go checkout in 0.2 to 0.4 s. So a copy is now held
-back only on a node with two instances or more, and for 3 s.
+looked right. With sixteen, the copies took 7 to 17 s, ran on through the ramp, and left buyers with stale prices:
+[11 to 24% were lost](../measurements/reprice.md). We blamed the throttle, since an unthrottled node patches the Go checkout in 0.2 to 0.4 s. A copy is
+now held back only on a node with two instances or more, and for 3 s.
+
+That did not cure it. The first Go run on a fresh virtual machine still took 10 to 12 s for each copy, and the second, with the same code, 1.2 to
+1.9 s. Even the publisher's load from its own disk was as slow, so it is not the patch. The likely cause is that sixteen second images are 11 GB
+that the machine has never touched, and that its host supplies slowly. That is inferred and was not traced, and it explains less well why
+Node.js, run third, took 15 to 17 s.
+
+Letting the nodes of a shared machine go in two halves would have the second half reuse the pages that the first frees. That was written,
+but not measured, so it was not adopted.
 
 ## Sealing at the peak
 
@@ -44,4 +51,4 @@ the floor is now a quarter of the cores.
 
 ## Left open
 
-A node that had the old revision only on its disk is not ready from there until the new one has been cached.
+The miss above. A node that had the old revision only on its disk is not ready from there until the new one has been cached.

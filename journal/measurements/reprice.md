@@ -28,3 +28,15 @@ sealing had as few as two workers.
 | Java, concurrency 8 | 11.2%; 0.15% were not stale | 3.8 / 10.7 s | 5.9% | 5.5 s / not by the end | 37 s |
 
 In the Java run only four nodes had an image in memory as the ramp began. We did not find out why.
+Idle images were evicted in a smaller run too, so that snapshot may be larger than the standby limit.
+
+At 69d20109, with the throttle shortened and more workers for sealing, on another fresh VM, in this order:
+
+| | Lost | Small change: published / in force | its wire share | Whole change: published / in force | Waited |
+|---|---|---|---|---|---|
+| Go | 10.4%, all stale | 5.7 / 18.5 s | 2.2% | 6.2 / 11.4 s | 24 s |
+| Go again | 0 | 1.9 / 3.8 s | 2.2% | 3.8 / 10.7 s | 113 s |
+| Node.js | 33.5%; 2.4% were not stale | 2.5 / 22.2 s | 5.0% | 14.8 s / not by the end | 95 s |
+
+**At full size the bytes meet the target. The loss meets it in one run of six, and the 10 s for the whole change in none.** Java at
+concurrency 1 was not run. [What we know of the cause](../decisions/ready-through-a-release.md).

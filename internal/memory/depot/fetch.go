@@ -89,7 +89,8 @@ func (d *Depot) fetch(o order) (changed bool, err error) {
 		return false, err
 	}
 	id := o.manifest.ID()
-	if d.config.Shortcuts != nil && !d.cache.Has(id) {
+	// A cached copy may be raced by the network, which only a spike is worth.
+	if d.config.Shortcuts != nil && (o.successor || !d.cache.Has(id)) {
 		o.shortcuts = d.config.Shortcuts(id)
 	}
 	var evicted []eviction

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
 )
@@ -100,6 +101,28 @@ func TestSecondCopyIsMadeFromAStoredBaseAndIsWholeWithoutIt(t *testing.T) {
 	check(t, n.Remove(base.ID()))
 	check(t, n.Remove(patch.ID()))
 	check(t, n.Verify(f.manifest.ID()))
+	f.awaitRight(n.fetch(from()))
+	if n.received() > 0 {
+		t.Errorf("%d bytes of the snapshot travelled", n.received())
+	}
+}
+
+func TestRollbackToACachedRevisionIsPatchedAndNotRacedByTheNetwork(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a1", "a2")
+	a1 := f.publisher("a1")
+	base := f.manifest
+	f.restart()
+	slowDisk := beforeReads(func() { time.Sleep(50 * time.Millisecond) })
+	n := f.start("a2", f.publishAfter(a1, base), withCache, slowDisk, func(c *Config) { c.CacheLimit = 64 << 20 })
+	n.standBy(base, "a1")
+	check(t, n.Cache(f.manifest, from("a1"), nil, func() { t.Error("it was not cached") }))
+	for began := time.Now(); !n.cache.Has(f.manifest.ID()); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("it is still not cached")
+		}
+	}
+	check(t, n.FetchSuccessor(f.manifest, from("a1")))
 	f.awaitRight(n.fetch(from()))
 	if n.received() > 0 {
 		t.Errorf("%d bytes of the snapshot travelled", n.received())
