@@ -22,6 +22,7 @@ These figures are of the commits that each page names. [docs/performance.md](../
 - [on-sale-0.3](on-sale-0.3.md): the on-sale with the old generation, and with real replicas
 - [changed-tests-0.3](changed-tests-0.3.md): a second reading of the tests that changed for 0.3
 - [checks-of-the-0.3-fixes](checks-of-the-0.3-fixes.md): attempts to break each fix on running nodes
+- [a-team-tries-the-speed-work](a-team-tries-the-speed-work.md): Express, Tomcat and Go programs on kept connections, concurrency and patches
 - [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
 - [hunt-node-and-python-servers](hunt-node-and-python-servers.md): ordinary servers with TLS to their databases, run both ways
 - [hunt-faults](hunt-faults.md): lost power, disks that hang, logs that nobody reads, and commands that race

@@ -84,15 +84,16 @@ The 64 changed or deleted files were read against their old versions, and not ru
 
 | Change | Verdict |
 |---|---|
-| `TestHundredsOfOrphansAreRescuedByAnotherHolder`, in a6d53bf4 | **Not as strict.** It took the time at which a gateway knew of the death from that gateway's first lost request. So one that learnt only by the mesh's 2 s timeout would have passed. `TestNoCallIsSentOnceAPeersEndHasArrived` covers the mesh, but not the gateway or the transport. The allowance needs a bound well under that timeout. |
+| `TestHundredsOfOrphansAreRescuedByAnotherHolder`, in a6d53bf4 | **Not as strict.** It took the time at which a gateway knew of the death from that gateway's first lost request. So one that learnt only by the mesh's 2 s timeout would have passed. `TestNoCallIsSentOnceAPeersEndHasArrived` covers the mesh, but not the gateway or the transport. Since f3373881 the allowance is 250 ms at most. |
 | `TestScalesInToMinAndToZeroAndBackUnderCurlAndWrk` | Weaker, because the product promises less. An idle node may now clone the old image until the deploy's wait ends, so the test waits too. Its assertions are the same. |
 | The simulator's `lostPercent` and `unrecovered` | As strict. The report has begun to count stale answers as late, and they take out exactly those. Only the tests with a `versionWatch` bound an answer's age, as before. |
 | `releaseSlowly`, and the memory limit in `TestNodeKilledWhileAReleaseOverwritesItsStandbyImageServesNoMix` | The set-ups changed, since with patches the old ones no longer make a slow copy or an overwrite. The copy's seconds and the assertions are the same. |
 | The pager's ledger | Stricter, since a child must now also be sure of what was freed after its fork. Marks grew from 6 bits to 16, so their counts are sampled where all were tried. |
-| `TestForecasts` | Three cases got new inputs, so that they keep their outcomes under the new rule. Nothing pinned the old inputs. |
+| `TestForecasts` | Three cases got new inputs, so that they keep their outcomes under the new rule. The old inputs have since been put back beside them. |
 | `TestAnswerOutOfTurnIsNeverPassedOn` | It also accepts "not started", but only if a witness never saw the request. An answer still fails it. |
 | `mailbox_test.go` and `socket_test.go` | Gone with the datagram socket and the hand-written write. |
 
 The transport's own records were read too. Their key is exported from each handshake and serves one direction, the nonce is a counter,
 a length is bounded before it is read, and an end inside a record is an error. One caller broke the order. A parent's refusal could
-overtake records that were sealed but not yet written, so the child would see a damaged record in place of the refusal. No nonce repeats.
+overtake records that were sealed but not yet written, so the child would see a damaged record in place of the refusal. No nonce repeated.
+66d27f4c fixed it.
