@@ -52,3 +52,6 @@ the floor is now a quarter of the cores.
 ## Left open
 
 The miss above. A node that had the old revision only on its disk is not ready from there until the new one has been cached.
+
+On an overloaded machine, three functions were rolled back at once, and requests were refused in both of two runs (4 of 1,445 in the second). The cause was not found. One
+candidate is that a node with no instance has nothing to clone after a rollback, until it has the image again.
