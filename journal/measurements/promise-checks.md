@@ -151,7 +151,7 @@ The checker gained 17 promises and ten scenarios, which makes 59. It now also pa
 
 The new functions run on Node.js, Jetty 9, the JDK's server and Go. A request can make its handler misbehave. Each answer says how often its connection has been used,
 how many requests were open and what the clocks read. `faults-unruly` gives three of them all the faults and commands of `faults`.
-All runs in this table had 20 cores, which builds and other tests shared.
+The runs at 44821816 had 32 cores, and the others 20, which builds and other tests shared.
 
 | Commit | Scenarios | Seed | Load | Verdict |
 |---|---|---|---|---|
@@ -165,6 +165,8 @@ All runs in this table had 20 cores, which builds and other tests shared.
 | 366a35bb | the first step of `caches`, twice, to count each connection's bytes | 27020011 | 188 to 228 | held |
 | 366a35bb | `caches`, with P100's count replaced | 27020009 | 166 to 434 | held |
 | 018eec62 | all 59, six at a time; stopped after 37 to free the machine | 27020102 | 120 to 726, median 434 | **failed:** `faults` and `churn-live` **broke P22,** and `patches` **broke P63.** The other 34 held; in all 743,905 requests, 231 faults and 1,001 commands, with no wrong answer. The judge noticed all 754 spoilt records. It excuses P46 near a cut: two nodes that had sold 1 and 68 times in their last 2 s were powered off while no other node heard them, which is J7 |
+| 44821816 | all 59, ten at a time, on the seed that had failed | 27020102 | 12 to 569 | **failed:** `faults`, `faults-unruly` and `churn-live` **broke P22** with 4 requests, and `patches` **broke P63** with 4. The other 55 held; in all 826,320 requests, 339 faults and 1,369 commands, with no wrong answer. All finished, and the judge noticed all 1,004 spoilt records. Three nodes that had just sold were powered off by J7. P52 and P70 were not exercised |
+| 44821816 | `patches` alone, stopped after its first rollback, to find why P63 broke | 27020102 | about 13 | no request was lost up to there; it has no verdict |
 
 **The late writes were the product's fault,** and came with kept connections. An answer's header returned its request's id, but that vouched for too little.
 Jetty uses one response object for all requests of a connection. So what a timer wrote through it, up to 24 ms after its own answer, became the next buyer's whole answer,
@@ -175,6 +177,11 @@ The same answers broke the promises that go by their fields: P18 to P20, P57, P7
 0.2 s before the bound, and those gateways at times gave no answer at all for 0.2 to 0.5 s. So starvation is the likely cause, but the margin is thin. In `faults` they had waited the whole 7 s
 while two nodes were frozen, which fits a peer now being given up to 8 s. In `patches`, 64 of 689 requests to Jetty got 429 during a rollback. All three functions became at least
 15 times slower in the same second, and local clones took 2.4 to 4.3 s. That fits starvation too, but three rollbacks began in that second, and the two were not told apart.
+
+**Both broke again after 5c4c67be,** which ends a call to a silent peer 2 s before its limit, and **they are open.** Two of the four late requests got right answers, 0.6 and 1.0 s late, while the checker
+itself sent up to 0.9 and 2.2 s late. The other two were `node_lost` in `churn-live`, 0.02 and 0.07 s late. There 743 calls still ran to within 0.3 s of their bound, 295 of them with no fault on,
+against 226 and 56 in the run before. The full links described above may be the cause; none was traced. `patches` refused 4 of 1,445 requests to two functions at the same step as before, when its three rollbacks took 4 to 7 s.
+Alone on the machine they took about 1 s, and nothing was refused. So a rollback can cost requests where cores are short.
 
 **The new scenarios' errors.** `caches` counted spares as instances, and so asked for more than the quota or a node's room: that was P99. It now asks for three.
 A secret's rotation rightly gives the same data a second revision, which P75 forbade. Such a function is now left to P58 and P95, and its records are no longer spoilt for P55 and P75.
