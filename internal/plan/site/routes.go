@@ -23,8 +23,10 @@ func (s *survey) routes() *route.Table {
 		t.NextInstance = s.nextInstance()
 	}
 	t.SlowRequests = slowRequests
+	// At a full quota, what another site leaves unused is what it keeps free for other clients.
+	grows := s.policy.Automatic() && s.plan.Outlook.FleetReady < s.plan.Outlook.FleetHeld
 	for _, other := range t.Sites {
-		t.Startable += other.Unused * btoi(slowRequests && s.policy.Automatic())
+		t.Startable += other.Unused * btoi(slowRequests && grows)
 	}
 	for _, n := range s.members {
 		t.Expecting = t.Expecting || n.receiving()
