@@ -376,3 +376,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). [p
 - [Embedded files](bug-embedded-dotenv.md): a Go function embedded and served an ignored `.env`
 - [Slow links](bug-copies-overflow-a-slow-link.md): copies overflowed a slow link's queue
 - [A test of orphans](bug-test-of-orphans-wants-instant-news.md): it wanted the news of a death to take no time
+- [Shares](bug-another-sites-lanes-in-a-share.md): another site's free lanes let one address take a node

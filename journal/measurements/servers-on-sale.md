@@ -44,3 +44,25 @@ One request at a time, with a gateway's headers but no gateway, on 20 busy cores
 The worst is a sample that leaves out the order's own path: that clone is no better than a cold process. The shop also skips tracing for samples, which no warm-up can make up for.
 
 A Java checkout with a heap of 6,000 MB deployed, and its clone served. Its checkpoint took 106 s on the busy machine, which is near the default `warmup_timeout`.
+
+## Full size, with all the changes
+
+A 32-vCPU EPYC machine, at cb741c48 and 94448946, with seeds from 9201. Each node of the bench had its own session in the kernel's scheduler, [which c10dbb62's lacked](../decisions/cores.md).
+No older version ran in turn. "Waited" is the seconds that the machine's processors waited for the host's.
+
+| | Lost, % | p50 / p99, ms | Cost | Order to first answer, ms | Instances | µs an answer: nodes, instances | Waited |
+|---|---|---|---|---|---|---|---|
+| `onsale-16`, Node.js, concurrency 1 | 3.28 | 18 / 194 | 1.90 | 32 | 96 | 485, 857 | 10 |
+| again | 8.86 | 111 / 208 | 2.05 | 52 | 96 | 521, 937 | 28 |
+| Node.js, 8 | 0 | 4.5 / 9.4 | 0.60 | 21 | 30 | 381, 345 | 4 |
+| again | 0 | 4.6 / 11.3 | 0.61 | 20 | 30 | 393, 368 | 2 |
+| Java, 1 | 8.55 | 106 / 206 | 2.07 | 353 | 96 | 478, 929 | 30 |
+| Java, 8 | 0 | 4.1 / 7.7 | 0.58 | 64 | 28 | 407, 453 | 2 |
+| Go, 1 | 0 | 4.0 / 10.1 | 1.36 | 9 | 75 | 261, 403 | 3 |
+| Go with orders, 8 | 0 | 3.9 / 69 | 0.29 | 33 | 25 | 434, 412 | 7 |
+| again | 0 | 4.0 / 9.2 | 0.23 | 17 | 13 | 459, 375 | 5 |
+| `payments-16`, Go | 0 | 62 / 125 | 1.35 | 9 | 49 | 510, 616 | 2 |
+| Node.js | 0.002 | 69 / 142 | 1.45 | 50 | 56 | 595, 1,009 | 17 |
+| Java | 2.45 | 95 / 220 | 1.49 | 188 | 52 | 654, 1,512 | 19 |
+
+An answer costs a server over twice as much CPU in 96 instances as in 30. That gap is the next thing to profile.
