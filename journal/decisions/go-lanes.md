@@ -70,3 +70,11 @@ At full size on a 32-vCPU EPYC whose host was crowded, before the cheaper loans 
 |---|---|---|
 | `payments-16`: lost; instances' CPU seconds | 0; 112 | 0.001%; 71 |
 | `onsale-16` with orders: lost; seconds that vCPUs waited for the host | 70%; 492. Invalid | 6.6%; 119. Invalid |
+
+At 94448946, with all of these, on such a machine whose host was quiet. All three runs were valid:
+
+| | Seed | Lost | p99, ms | Instances | CPU for an answer, µs: nodes, instances |
+|---|---|---|---|---|---|
+| `onsale-16` with orders, at a concurrency of 8 | 9207 | 0 | 69 | 25 | 434, 412 |
+| | 9212 | 0 | 9 | 13 | |
+| `payments-16` | 9208 | 0 | 125 | 49 | 510, 616 |
