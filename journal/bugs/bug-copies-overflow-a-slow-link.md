@@ -19,5 +19,6 @@ and dropped everybody's packets. A connection that waits to send one again is si
 
 The clamp alone was the wrong guess. The kernel seems to set it again from the buffer's size.
 
-**Left open.** The run that showed the 502s has not been repeated here. A node that is alone in its site measures no rate, and a test on cores that are nine tenths busy is not used. On a long path each stream may still fill the link by
+**Left open.** **The run that showed the 502s still had 295** at 44821816, at a load average of up to 569, where the windows were probably never narrowed. They were not traced.
+ A node that is alone in its site measures no rate, and a test on cores that are nine tenths busy is not used. On a long path each stream may still fill the link by
 itself, and nothing is dealt out for a site's link.

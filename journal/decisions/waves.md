@@ -101,3 +101,23 @@ With 6 ns `burst-16`'s request was ready after 1.5 s, and with 12 after 1.8, whi
 more CPU too. So on shared cores they now start only beside a copy of over 2 s. The table is from before that change, and has the [faster cipher](cheap-copies.md) that was later removed.
 
 `varied/slow-links-16` loses 0.4% in the simulator, and lost 1.4% here, as 0.1 did. Why real lazy clones add so little there was not found.
+
+### As built, in turn with 0.1
+
+91322441 against 7b44b41 on one such machine, with new seeds. Every run is shown, and all were valid. Each version ran its own harness, and the newer gives nodes sessions of their own.
+
+| Lost, % | Seeds | 0.1 | Now |
+|---|---|---|---|
+| `burst-16` | 401 to 403 | 11.23, 6.35, 5.94 | 6.86, 6.46, 7.56 |
+| its request ready, s | | 1.66, 1.11, 1.13 | 1.55, 1.61, 1.59 |
+| `stadium-20` | 401, 402 | 1.72, 0.64 | 2.73, 0.86 |
+| `orphans-16` | 401 | 9.47 | 10.62 |
+
+With seed 403 of `burst-16`, `full-only` lost 7.66%, `lazy-only` 7.27% and `random` 6.73%.
+
+**Most of what c10dbb62 lost is won back, but 0.1 was still ahead in five pairs of six,** and the goal was a third better. The sixth had the machine's first run. What the runs suggest:
+
+- 0.1 orders its first eight copies within 0.06 s. Now only a site's first is ordered that soon, and its second, and the imports, after 0.07 to 0.14 s.
+- Six copies, two of them imports that end after 1.2 to 1.4 s, are too few for the request, so it waits for the second wave. 0.1 has three in each holder's site.
+- A lone importer is fragile. With a parent killed and another frozen, 1.71 and 1.85 images entered a site, against 1.02 for 0.1 and 1.05 with two importers.
+- A copy under load still takes 2.4 to 2.6 CPU seconds in `burst-16`, with the standard cipher, where it took 2.8.
