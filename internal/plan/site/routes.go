@@ -9,6 +9,10 @@ import (
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
+// keptForOthers is the unused instances on each of another site's nodes that enlarge no client's share at a full quota.
+// That site may be keeping them from the very same client, and no more can be started.
+const keptForOthers = 2
+
 // routes is the table that every node of the site gets: who has room for its
 // overflow, and how much of that must leave the site.
 func (s *survey) routes() *route.Table {
@@ -23,10 +27,10 @@ func (s *survey) routes() *route.Table {
 		t.NextInstance = s.nextInstance()
 	}
 	t.SlowRequests = slowRequests
-	// At a full quota, what another site leaves unused is what it keeps free for other clients.
-	grows := s.policy.Automatic() && s.plan.Outlook.FleetReady < s.plan.Outlook.FleetHeld
+	full := s.plan.Outlook.FleetReady >= s.plan.Outlook.FleetHeld
 	for _, other := range t.Sites {
-		t.Startable += other.Unused * btoi(slowRequests && grows)
+		unused := max(0, other.Unused-keptForOthers*len(other.Nodes)*btoi(full))
+		t.Startable += unused * btoi(slowRequests && s.policy.Automatic())
 	}
 	for _, n := range s.members {
 		t.Expecting = t.Expecting || n.receiving()
