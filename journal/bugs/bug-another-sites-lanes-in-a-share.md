@@ -5,7 +5,13 @@
 **Cause.** Since f4784c52, a client's share counts the instances that other sites leave unused. At a full quota those are the lanes that they keep for other clients,
 so a node gave its own away. That was found by reading, and the fix bears it out.
 
-**Fix.** They count only while the fleet can still grow. Side by side, the first test failed in five runs of six without that, and in none of six with it.
+| At a full quota, a share counts | The first test failed in | `TestSteadySlowRequestsNearlyFillASite`, with clones, failed in |
+|---|---|---|
+| all of them | 5 runs of 6 | 0 of 18 |
+| none (91322441) | 0 of 6 | 6 of 18 |
+| **all but two for each node** | 0 of 3 | 0 of 261 |
+
+The margin of two is a judgement, and no other was tried.
 
 **A wrong lead.** One run each at f4784c52 and at 90bc4ee7 passed, so a later change may have made it more likely.
 
