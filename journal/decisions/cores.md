@@ -78,3 +78,8 @@ In all four the whole quota ran, so the limit on instances was not what lost.
 - **That the highest recent reading would do for replicas.** One quiet moment started a third, and a sale that had recovered lost a fifth.
 - **That a server is sized rightly once its requests stop slowing each other.** It was then scaled in, and slowed again. The crowded pace is now remembered.
 - No cores to spare was first written as 0, which also meant unknown, and so no limit.
+
+## A rare miss on modelled cores
+
+`TestTwiceTheLoadThatTheCoresCanServeCostsFewAnswers` failed once with replicas, under the race detector on a loaded machine: 253 good answers a second, where it wants 255.
+507 further runs did not reproduce it, so the cause is unknown. The test is unchanged.
