@@ -25,6 +25,8 @@ const MaxGrace = 20 * time.Second
 // maxTime keeps sums and multiples of a manifest's times far from overflowing.
 const maxTime = 366 * 24 * time.Hour
 
+const maxPriority = 1_000_000
+
 const defaultGrace = 10 * time.Second
 
 // DefaultDirtyBudgetBytes is the dirty budget of a manifest that names none.
@@ -44,6 +46,9 @@ type Function struct {
 	// There is none by default because the names are the author's. List one to serve browsers.
 	Hosts []string `json:"hosts,omitempty"` // names at which it is served, with its paths unchanged
 
+	Calls   []string `json:"calls,omitempty"`   // the functions that it may call
+	Private bool     `json:"private,omitempty"` // only such calls reach it
+
 	// A limit holds one client back even with no overload; the gain was not measured. It is off because buyers may share an
 	// address, and overload is shared fairly without it. Set it if one client's rate does harm by itself. See
 	// journal/decisions/fair-admission.md.
@@ -51,6 +56,8 @@ type Function struct {
 
 	Quota int `json:"quota"` // most instances in the whole fleet
 	Min   int `json:"min"`   // instances kept when there is no traffic
+	// Priority says who gets room, memory, cores and links when they are short: the higher.
+	Priority int `json:"priority,omitempty"`
 	// KeepsReplica says that a cloned function's manifest has no min, so that one is kept whenever instances are replicas.
 	KeepsReplica bool `json:"keeps_replica,omitempty"`
 
@@ -149,6 +156,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 func (f *Function) TakeScaling(from Function) {
 	f.Quota, f.Min, f.Idle, f.EverySite = from.Quota, from.Min, from.Idle, from.EverySite
 	f.Hosts, f.RateLimit, f.KeepsReplica = from.Hosts, from.RateLimit, from.KeepsReplica
+	f.Priority = from.Priority
 }
 
 // Alongside returns f with limits that also suit a request that the other
@@ -221,6 +229,10 @@ func (f Function) Validate() error {
 	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
 	require(f.Quota >= 1 && f.Quota <= 1_000_000, "quota", "must be from 1 to 1000000")
 	require(f.Min >= 0 && f.Min <= f.Quota, "min", "must be from 0 to the quota, %d", f.Quota)
+	require(f.Priority >= -maxPriority && f.Priority <= maxPriority, "priority", "must be from %d to %d", -maxPriority, maxPriority)
+	for _, name := range f.Calls {
+		require(namePattern.MatchString(name), "calls", "%q is not a function's name; write it as in that function's manifest", name)
+	}
 	require(f.RateLimit >= 0 && f.RateLimit <= 1_000_000, "rate_limit", "must be from 0, for no limit, to 1000000")
 	require(f.Deadline >= time.Millisecond, "deadline", "must be at least 1ms")
 	require(f.Timeout >= f.Deadline, "timeout", "must be at least the deadline, %v", f.Deadline)

@@ -12,6 +12,12 @@ import (
 // RuntimeProcess names the runtime that clones ordinary HTTP servers.
 const RuntimeProcess = "process"
 
+// The protocols that a server may speak.
+const (
+	ProtocolHTTP1 = "http1"
+	ProtocolH2C   = "h2c" // HTTP/2 in the clear, as gRPC does
+)
+
 // maxConnectionLimit bounds what etcd holds for one host.
 const maxConnectionLimit = 10000
 
@@ -34,6 +40,7 @@ type Server struct {
 	Ship       []string `json:"ship,omitempty"`  // patterns of files that ship, though an ignore file lists them or they may hold secrets
 	Command    []string `json:"command,omitempty"`
 	Port       int      `json:"port,omitempty"`
+	Protocol   string   `json:"protocol,omitempty"`    // empty means ProtocolHTTP1
 	Ready      string   `json:"ready,omitempty"`       // a path that answers GET with 2xx once the server is warm
 	AfterClone string   `json:"after_clone,omitempty"` // a path that each clone is sent a POST at, before any traffic
 
@@ -103,6 +110,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(f.Build == "", "build", advice)
 		require(len(f.Command) == 0, "command", advice)
 		require(f.Port == 0, "port", advice)
+		require(f.Protocol == "", "protocol", advice)
 		require(f.Ready == "", "ready", advice)
 		require(f.AfterClone == "", "after_clone", advice)
 		require(f.BeforeCheckpoint == "", "before_checkpoint", advice)
@@ -123,6 +131,8 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		_, err := url.ParseRequestURI(path)
 		return err == nil && strings.HasPrefix(path, "/") && !strings.Contains(path, " ")
 	}
+	require(f.Protocol == "" || f.Protocol == ProtocolHTTP1 || f.Protocol == ProtocolH2C, "protocol",
+		"%q is unknown; use %s, or %s for HTTP/2 and gRPC", f.Protocol, ProtocolHTTP1, ProtocolH2C)
 	require(f.Module == "", "module", "is only for runtime: "+RuntimeWasm)
 	require(len(f.Databases) == 0, "databases", "is only for runtime: wasm; name the database's host and port in allow_hosts")
 	hasZero := slices.ContainsFunc(f.Command, func(word string) bool { return strings.Contains(word, "\x00") })

@@ -111,6 +111,8 @@ func (l *loop) syncPlanned() {
 			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
 			Min: max(f.min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
 			EverySite: record.Spec.EverySite,
+			Priority:  record.Spec.Priority,
+			Calls:     record.Spec.Calls,
 		})
 		if f.canary != nil {
 			planned = append(planned, f.canary.planned(f.name))

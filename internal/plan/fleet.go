@@ -93,6 +93,8 @@ type Function struct {
 	Quota      int
 	Minted     int // rights in existence; above Quota after it was lowered
 	Min        int
+	Priority   int           // the higher gets room first
+	Calls      []string      // the functions that it may call
 	Staged     int           // instances to have images and rights in place for, ahead of any demand
 	Scheduled  int           // instances that the windows of the next day ask for
 	EverySite  bool          // each site keeps a copy of the image
