@@ -39,7 +39,7 @@ func FindCheckout(hints ...string) (string, error) {
 func configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, r scenario.Release) manifest.Function {
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
-	fn.Concurrency = f.Concurrency
+	fn.Concurrency, fn.Priority, fn.Calls = f.Concurrency, f.Priority, f.Calls
 	if fn.Runtime == manifest.RuntimeProcess && r.Version > 1 && !r.Warmed {
 		fn.WarmupRequests = int(longestWarmup / max(f.Service, time.Millisecond))
 	}

@@ -23,6 +23,7 @@ const (
 	maxSites     = 2000
 	maxNodes     = 100_000
 	maxInstances = 10_000_000
+	maxPriority  = 1_000_000
 	maxRate      = 1e9
 	maxPayment   = 2 * time.Second
 	maxSkew      = 10
@@ -96,6 +97,9 @@ func parseScenario(v value) *Scenario {
 	}
 	if len(s.Functions) == 0 {
 		v.key("functions").failf("functions must list at least one function")
+	}
+	if v.parser.err == nil {
+		checkCalls(v.key("functions").list(), s)
 	}
 	if most := max(0, s.Fleet.NodeCount()-2*len(s.Functions)); s.Fleet.Slow.Count > most {
 		v.key("fleet").key("slow_nodes").failf("at most %d nodes can be slow, since each function has two publishers and they never are", most)
@@ -174,7 +178,7 @@ var functionName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 func parseFunction(v value, fleet Fleet) Function {
 	v.name = "a function"
 	v.mapping("name", "runtime", "concurrency", "heap_mb", "incompressible", "working_set", "cold_start_s", "service_ms", "service_p99_ms",
-		"payment_ms", "lookups", "writes", "request_kb", "quota", "start", "traffic")
+		"payment_ms", "lookups", "writes", "request_kb", "quota", "priority", "calls", "start", "traffic")
 	f := Function{
 		Name:           v.key("name").required().text(""),
 		Concurrency:    v.key("concurrency").integer(0, 1, MaxConcurrency),
@@ -189,7 +193,13 @@ func parseFunction(v value, fleet Fleet) Function {
 		Writes:         v.key("writes").integer(0, 0, 10_000),
 		RequestKB:      v.key("request_kb").number(0, 0, 16<<10),
 		Quota:          v.key("quota").required().integer(1, 1, maxInstances),
-		Traffic:        parseTraffic(v.key("traffic").required()),
+		Priority:       v.key("priority").integer(0, -maxPriority, maxPriority),
+	}
+	if traffic := v.key("traffic"); traffic.present() {
+		f.Traffic = parseTraffic(traffic)
+	}
+	for _, item := range v.key("calls").list() {
+		f.Calls = append(f.Calls, item.text(""))
 	}
 	if runtime := v.key("runtime"); runtime.present() {
 		if err := f.Runtime.Set(runtime.text("")); err != nil {

@@ -64,8 +64,10 @@ type Function struct {
 	Writes         int
 	RequestKB      float64 // 0 means no padding
 	Quota          int
+	Priority       int      // the higher gets room first
+	Calls          []string // the functions that each request calls, in turn; they never lead back to it
 	Start          Start
-	Traffic        Traffic
+	Traffic        Traffic // has no RPS if the function is only called
 }
 
 // ShowShare is the share of the records that lookups stay within, between two moves of the hot set.
