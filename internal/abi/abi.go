@@ -130,10 +130,19 @@ func ParseRequest(b []byte) (Request, error) {
 // ParseResponse decodes a response, whose status must be a final one, from
 // 200 to 599. Its Body points into b; its strings do not.
 func ParseResponse(b []byte) (Response, error) {
+	r, err := ParseHead(b)
+	if r.Status == http.StatusSwitchingProtocols {
+		return Response{}, ErrMalformed
+	}
+	return r, err
+}
+
+// ParseHead is ParseResponse for an answer that may also be a switch of protocols.
+func ParseHead(b []byte) (Response, error) {
 	d := decoder{rest: b}
 	r := Response{Status: int(d.uint32())}
 	r.Header, r.Body = d.header(), d.bytes()
-	if d.failed || len(d.rest) != 0 || r.Status < 200 || r.Status > MaxStatus {
+	if d.failed || len(d.rest) != 0 || r.Status < 200 && r.Status != http.StatusSwitchingProtocols || r.Status > MaxStatus {
 		return Response{}, ErrMalformed
 	}
 	return r, nil

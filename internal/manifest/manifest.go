@@ -97,6 +97,7 @@ type Function struct {
 
 	Sample Request `json:"sample"`
 
+	Streaming
 	Server
 }
 
@@ -126,20 +127,21 @@ func New(name string) Function {
 		MaxBodyBytes:     1 << 20,
 		DirtyBudgetBytes: DefaultDirtyBudgetBytes,
 		MemoryLimitBytes: 2 << 30,
+		Streaming:        defaultStreaming,
 		Sample:           defaultSample,
 
 		DatabaseConnections: defaultDatabaseConnections,
 	}
 }
 
-// UnmarshalJSON completes a function that was stored before grace or clone existed.
+// UnmarshalJSON completes a function that was stored before grace, streams or clone existed.
 func (f *Function) UnmarshalJSON(text []byte) error {
 	type plain Function
 	stored := struct {
 		*plain
 		Clone *Cloning `json:"clone"`
 	}{plain: (*plain)(f)}
-	f.Grace = defaultGrace
+	f.Grace, f.Streaming = defaultGrace, defaultStreaming
 	if err := json.Unmarshal(text, &stored); err != nil {
 		return err
 	}
@@ -264,6 +266,7 @@ func (f Function) Validate() error {
 	require(!slices.Contains(f.RepeatingJobs, ""), "repeating_jobs", "must name schedulers or jobs, as the deploy's error does")
 	f.validateClone(require)
 	f.validateHosts(require)
+	f.validateStreams(require)
 	f.validateSecrets(require)
 	validateSample := func(key string, r Request) {
 		require(methodPattern.MatchString(r.Method), key+".method", "%q is not a method such as GET or POST", r.Method)

@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 )
 
 // A Runtime turns artifacts into snapshots, and starts instances from those: as
@@ -92,6 +93,17 @@ type Instance interface {
 
 	PID() int
 }
+
+// A Streamer is an Instance whose messages need not be whole.
+type Streamer interface {
+	// Exchange is Invoke, but returns as soon as the answer's head is there. The timeout bounds the wait for that, from
+	// the last piece of the request's body. ctx counts only until then. The request is open until the answer's Body,
+	// if it has one, has been closed. Errors from that wrap ErrCrashed, ErrBadResponse or ErrIdle, or follow its Close.
+	Exchange(ctx context.Context, dst []byte, request exchange.Request) (exchange.Answer, error)
+}
+
+// ErrIdle ends a stream, and says nothing against its instance.
+var ErrIdle = errors.New("nothing was sent either way for the function's idle_timeout")
 
 // A Caller is an Instance for whose open calls the node holds memory.
 type Caller interface {

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/sys/panics"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -36,10 +38,12 @@ type waiter struct {
 	place   *list.Element  // nil once it has left the queue
 }
 
-// An Answer is a function's response, in package abi's format.
+// An Answer is an exchange.Answer, and who gave it.
 type Answer struct {
 	Instance, Snapshot string
-	Response           []byte
+	Response           []byte // the head
+	Body               exchange.Body
+	Trailer            []abi.Field
 }
 
 // Outlook returns how long a request would wait here, and then run.
@@ -67,25 +71,39 @@ func (p *Pool) outlook(state pool.State) (wait, service time.Duration) {
 // before startBy, and appends the response to dst. ctx ends when the client
 // hangs up.
 func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
-	return p.run(ctx, client, dst, request, startBy, false)
+	return p.run(ctx, client, dst, call{Request: exchange.Request{Head: request}, whole: true}, startBy)
 }
 
 // RunIdempotent is Run for a request that has run before, or may be run again. Only
 // an instance whose own revision is idempotent gets it.
 func (p *Pool) RunIdempotent(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
-	return p.run(ctx, client, dst, request, startBy, true)
+	return p.run(ctx, client, dst, call{Request: exchange.Request{Head: request}, whole: true, idempotentOnly: true}, startBy)
 }
 
-func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time, idempotentOnly bool) (Answer, error) {
+// Exchange is Run, or RunIdempotent, for messages that need not be whole. See runtime.Streamer.
+func (p *Pool) Exchange(
+	ctx context.Context, client fair.Client, dst []byte, request exchange.Request, startBy time.Time, idempotentOnly bool,
+) (Answer, error) {
+	return p.run(ctx, client, dst, call{Request: request, idempotentOnly: idempotentOnly}, startBy)
+}
+
+// A call is a request, and its caller's terms.
+type call struct {
+	exchange.Request
+	whole          bool // the answer must be
+	idempotentOnly bool
+}
+
+func (p *Pool) run(ctx context.Context, client fair.Client, dst []byte, c call, startBy time.Time) (Answer, error) {
 	in, joined, err := p.acquireFor(ctx, client, startBy)
 	if err != nil {
 		return Answer{}, err
 	}
-	var response []byte
+	var answer exchange.Answer
 	var took time.Duration
 	whole := poll.Closed(in.whole)
-	if err = ErrNotIdempotent; in.idempotent || !idempotentOnly {
-		response, took, err = in.invoke(ctx, dst, request)
+	if err = ErrNotIdempotent; in.idempotent || !c.idempotentOnly {
+		answer, took, err = in.invoke(ctx, dst, c)
 	}
 	occupied := errors.Is(err, runtime.ErrOccupied)
 	if !occupied && err != ErrNotIdempotent && !errors.Is(err, runtime.ErrNotStarted) {
@@ -122,10 +140,10 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 		}
 		in.unseen++
 	}
-	return Answer{in.ID, in.Snapshot, response}, err
+	return Answer{Instance: in.ID, Snapshot: in.Snapshot, Response: answer.Head, Body: answer.Body, Trailer: answer.Trailer}, err
 }
 
-func (in *instance) invoke(ctx context.Context, dst, request []byte) (response []byte, took time.Duration, err error) {
+func (in *instance) invoke(ctx context.Context, dst []byte, c call) (answer exchange.Answer, took time.Duration, err error) {
 	defer func() {
 		if bug := recover(); bug != nil {
 			panics.Report(nil, "a request to "+in.ID, bug)
@@ -134,11 +152,16 @@ func (in *instance) invoke(ctx context.Context, dst, request []byte) (response [
 		}
 	}()
 	if pipeliner, ok := in.process.(runtime.Pipeliner); ok {
-		return pipeliner.InvokePipelined(ctx, dst, request, pool.LinePatience)
+		answer.Head, took, err = pipeliner.InvokePipelined(ctx, dst, c.Head, pool.LinePatience)
+		return answer, took, err
 	}
 	began := time.Now()
-	response, err = in.process.Invoke(ctx, dst, request)
-	return response, time.Since(began), err
+	if streamer, ok := in.process.(runtime.Streamer); ok && !c.whole {
+		answer, err = streamer.Exchange(ctx, dst, c.Request)
+	} else {
+		answer.Head, err = in.process.Invoke(ctx, dst, c.Head)
+	}
+	return answer, time.Since(began), err
 }
 
 // releaseAfter keeps a lane busy while its handler is overdue, so that no request waits for it while another is free. mu is held.
