@@ -76,6 +76,9 @@ only in body_base64.`,
 		if !deployed {
 			return noSuchFunction(args[0])
 		}
+		if fn.Private {
+			return fmt.Errorf("%s is private, so no gateway serves it; invoke a function that lists it under calls", fn.Name)
+		}
 		request := fn.Sample
 		if err := o.override(cmd, &request); err != nil {
 			return err

@@ -158,7 +158,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 func (f *Function) TakeScaling(from Function) {
 	f.Quota, f.Min, f.Idle, f.EverySite = from.Quota, from.Min, from.Idle, from.EverySite
 	f.Hosts, f.RateLimit, f.KeepsReplica = from.Hosts, from.RateLimit, from.KeepsReplica
-	f.Priority = from.Priority
+	f.Priority, f.Private = from.Priority, from.Private
 }
 
 // Alongside returns f with limits that also suit a request that the other
@@ -232,9 +232,7 @@ func (f Function) Validate() error {
 	require(f.Quota >= 1 && f.Quota <= 1_000_000, "quota", "must be from 1 to 1000000")
 	require(f.Min >= 0 && f.Min <= f.Quota, "min", "must be from 0 to the quota, %d", f.Quota)
 	require(f.Priority >= -maxPriority && f.Priority <= maxPriority, "priority", "must be from %d to %d", -maxPriority, maxPriority)
-	for _, name := range f.Calls {
-		require(namePattern.MatchString(name), "calls", "%q is not a function's name; write it as in that function's manifest", name)
-	}
+	f.validateCalls(require)
 	require(f.RateLimit >= 0 && f.RateLimit <= 1_000_000, "rate_limit", "must be from 0, for no limit, to 1000000")
 	require(f.Deadline >= time.Millisecond, "deadline", "must be at least 1ms")
 	require(f.Timeout >= f.Deadline, "timeout", "must be at least the deadline, %v", f.Deadline)

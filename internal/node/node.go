@@ -33,6 +33,7 @@ import (
 	"github.com/forktree/forktree/internal/peer/transport/speedtest"
 	"github.com/forktree/forktree/internal/peer/wallclock"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/wasm"
@@ -57,6 +58,7 @@ type node struct {
 	runtime   runtime.Runtime
 	mesh      *mesh.Mesh
 	gateway   *gateway.Gateway
+	calls     *calls.Listener
 	loop      *loop
 	peers     *api.Peers
 	drainer   *drainer
@@ -110,7 +112,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer n.closeOrLeave("the stored copies", n.depot)
 	secrets := secrets{n.catalog, identity.NewSealer(n.Token)}
-	services := wasm.Services{Secret: secrets.Read, Output: n.output.Add}
+	n.calls = calls.NewListener()
+	services := wasm.Services{Secret: secrets.Read, Output: n.output.Add, Calls: n.calls}
 	n.databases = pgpool.New(n.Name, services.Secret)
 	services.Databases = n.databases
 	defer n.databases.Close()
@@ -120,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	permits := connlimit.New(context.WithoutCancel(ctx), n.catalog) // a draining node still connects
 	defer permits.Close()                                           // after the runtime has closed its connections
-	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: permits})
+	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: permits, Calls: n.calls})
 	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: servers}
 	defer n.runtime.Close()
 	if n.Hooks.WrapRuntime != nil {

@@ -48,6 +48,14 @@ func (n *node) serve(stop context.Context) error {
 	}
 	defer start(lobby.Server(control.Peer()), n.transport.Listener(api.Protocol)).Close()
 
+	// This one is never drained, since an instance may call until its grace is over.
+	inner, err := gateway.NewServer(n.calls, n.gateway.Handle, n.gateway.Budget(), n.Log)
+	if err != nil {
+		return fmt.Errorf("opening the gateway: %w", err)
+	}
+	go inner.Serve()
+	defer inner.Close()
+
 	n.loop.awaitOrders(stop)
 	listener, err := transport.TCP{}.Listen(n.GatewayListen)
 	if err != nil {

@@ -17,6 +17,8 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/calls"
 )
 
 // Rules are one function's limits.
@@ -30,6 +32,8 @@ type Rules struct {
 	MaxBodyBytes int64
 	// Hold, if set, is told of a response's body as it arrives, and may end the call.
 	Hold func(bytes int) error
+	// Caller takes calls to other functions. It may be nil.
+	Caller *calls.Caller
 }
 
 type heldReader struct {
@@ -73,6 +77,9 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 		req = negotiation.watch(req)
 	} else if limits.Flags&abi.AskProtocol != 0 {
 		return nil, errors.New("only an https host chooses a protocol")
+	}
+	if _, isCall := manifest.Callee(req.URL.Host); isCall {
+		rules.Owner, req = ownerOfCalls(rules.Caller), req.WithContext(context.WithValue(req.Context(), callerKey{}, rules.Caller))
 	}
 	transport, release, err := p.acquire(rules.Owner, limits)
 	if err != nil {
@@ -132,6 +139,9 @@ func (r Rules) prepare(ctx context.Context, request []byte) (*http.Request, erro
 	// The transport may still read the body after RoundTrip has returned.
 	req, err := http.NewRequestWithContext(ctx, asked.Method, asked.URI, bytes.NewReader(bytes.Clone(asked.Body)))
 	if err != nil {
+		return nil, err
+	}
+	if err := r.checkCall(req.URL); err != nil {
 		return nil, err
 	}
 	if !r.allow(req.URL) {

@@ -5,11 +5,14 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
 	"golang.org/x/net/idna"
+
+	"github.com/forktree/forktree/internal/manifest"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -55,8 +58,11 @@ func canonical(host, port string) (hostport string, ok bool) {
 }
 
 // Lists reports whether hosts, spelt as in allow_hosts, hold a "host:port". One
-// without a port stands for HTTP's and for HTTPS's.
+// without a port stands for HTTP's and for HTTPS's, and a function's name for its address.
 func Lists(hosts []string, hostport string) bool {
+	if function, isCall := manifest.Callee(hostport); isCall && slices.Contains(hosts, function) {
+		return true
+	}
 	return listed(hosts, hostport, usualPorts["http"]) || listed(hosts, hostport, usualPorts["https"])
 }
 

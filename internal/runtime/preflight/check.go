@@ -151,7 +151,7 @@ func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges
 		return nil, err
 	}
 	dismiss, grace := clone.Kill, time.Duration(0)
-	if len(fn.AllowHosts)+len(fn.Databases) > 0 { // it may have taken work from a host
+	if len(fn.ReachableHosts())+len(fn.Databases) > 0 { // it may have taken work from a host
 		dismiss, grace = clone.Stop, fn.Grace
 	}
 	defer func() { dismiss(); <-clone.Gone() }()

@@ -141,7 +141,7 @@ func (in *instance) awaitReady(ctx context.Context, limit time.Duration) (waited
 
 // Settle lets a cache that answered the sample with an old value fetch the new one.
 func (in *instance) Settle(ctx context.Context) error {
-	if len(in.fn.AllowHosts) == 0 || in.restless {
+	if len(in.fn.ReachableHosts()) == 0 || in.restless {
 		return nil
 	}
 	in.calls.ForgetAnswered()

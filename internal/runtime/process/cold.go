@@ -116,7 +116,7 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), runtime.Warner(progress))
 	}
 	if err == nil {
-		load := workload{calls: len(fn.AllowHosts) > 0}
+		load := workload{calls: len(fn.ReachableHosts()) > 0}
 		err = load.measureConcurrency(in)
 		p.Concurrency, p.Echoes = load.concurrency, t.echoes && in.kept.serverEchoes()
 	}
@@ -235,7 +235,7 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	order := serverOrder(in.fn, t.container, env)
 	order.Mark, order.ReadOnly = files.Mark != nil, t.container.lastingVolumes(in.fn)
 	// Its name comes first, so that a lookup of its own address gives that too.
-	hosts := fmt.Sprintf("127.0.0.1 %s\n%s", hostname, egress.HostsFile(egress.Routes(in.fn.AllowHosts)))
+	hosts := fmt.Sprintf("127.0.0.1 %s\n%s", hostname, egress.HostsFile(egress.Routes(in.fn.ReachableHosts())))
 	order.Replica = &warden.Identity{Hostname: hostname, Hosts: hosts}
 	l, err := in.launch(ctx, order)
 	if err != nil {

@@ -84,7 +84,7 @@ func (in *instance) end() {
 // dismiss ends an instance that is of no further use, without waiting. One that can reach
 // a host may have taken work from it, and so gets SIGTERM and its grace.
 func (in *instance) dismiss(cause error) {
-	if len(in.fn.AllowHosts) == 0 {
+	if len(in.fn.ReachableHosts()) == 0 {
 		in.cell.Kill(cause)
 		return
 	}
@@ -95,7 +95,7 @@ func (in *instance) dismiss(cause error) {
 // letFinish is dismiss, and returns once no process is left. It also suits a parent
 // that its checkpoint has left stopped.
 func (in *instance) letFinish() {
-	if len(in.fn.AllowHosts) > 0 && in.cell.Err() == nil {
+	if len(in.fn.ReachableHosts()) > 0 && in.cell.Err() == nil {
 		in.ordering.Lock()
 		_, _ = in.cell.Run(in.runtime.ctx, warden.Order{Resume: true}) // fails only if the cell is gone
 		in.ordering.Unlock()

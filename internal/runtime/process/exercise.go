@@ -96,7 +96,7 @@ func (load *workload) nextRound() int { return min(max(load.answered, firstRound
 // code gets each sample once, and so does one whose samples call a host, unless its manifest lets them repeat.
 func (w *warmup) awaitCompiler(ctx context.Context, p parent, load *workload) error {
 	callsSoFar := func() int {
-		if len(w.fn.AllowHosts) > 0 {
+		if len(w.fn.ReachableHosts()) > 0 {
 			p.awaitRest(ctx, time.Second) // a call may follow an answer
 		}
 		return p.log.soFar().total()

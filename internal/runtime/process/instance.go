@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
@@ -37,7 +38,8 @@ type instance struct {
 	kept   *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
 	isPHP  atomic.Pointer[bool] // see readsOneRequest
 	calls  *egress.Session
-	missed atomic.Int64 // requests in a row that it left unanswered
+	caller *calls.Caller // nil if it calls no function
+	missed atomic.Int64  // requests in a row that it left unanswered
 	gone   chan struct{}
 
 	restless bool          // it did not come to rest as it started, and is not waited for again
@@ -66,6 +68,7 @@ const (
 func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance {
 	in := &instance{runtime: r, id: id, fn: fn, output: output.NewWriter(r.log), gone: make(chan struct{}), retiring: make(chan struct{})}
 	in.output.Label(fn.Name, id, r.keep)
+	in.caller = r.calls.NewCaller(fn)
 	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), dial: func(deadline time.Time) (connection, error) {
 		return in.cell.Dial(fn.Port, deadline)
 	}}
@@ -94,8 +97,8 @@ func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, af
 		afterwards()
 		close(in.gone)
 	})
-	calls.Network, calls.Allowed, calls.Limits, calls.Output = in.cell, in.fn.AllowHosts, in.fn.ConnectionLimits, in.output
-	calls.Lanes, calls.Requests = in.fn.Lanes(), in.openRequests
+	calls.Network, calls.Allowed, calls.Limits, calls.Output = in.cell, in.fn.ReachableHosts(), in.fn.ConnectionLimits, in.output
+	calls.Lanes, calls.Requests, calls.Caller = in.fn.Lanes(), in.openRequests, in.caller
 	if in.calls, err = in.runtime.relay.NewSession(ctx, calls); err != nil {
 		in.end()
 	}
@@ -113,6 +116,9 @@ func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, er
 		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
 	defer in.finish()
+	open := in.caller.Expect(ctx, request)
+	open.Begin()
+	defer open.End()
 	// Whoever set a secret has been told that this node has it, maybe before its file could be written.
 	if len(in.fn.Secrets) > 0 && in.secrets != nil {
 		if err := in.secrets.rotate(in.runtime.secrets); err != nil {

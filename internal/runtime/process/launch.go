@@ -90,7 +90,7 @@ func forCloning(root *os.Root, fn manifest.Function, env map[string]string) erro
 	prepend(env, "GODEBUG", "multipathtcp=0", ",") // CRIU cannot save Go's multipath sockets
 	prepend(env, "JAVA_TOOL_OPTIONS", parentJVMOptions, " ")
 	return errors.Join(
-		writeForAll(root, hostsPath, egress.HostsFile(egress.Routes(fn.AllowHosts))), writeForAll(root, warmupPath, nil),
+		writeForAll(root, hostsPath, egress.HostsFile(egress.Routes(fn.ReachableHosts()))), writeForAll(root, warmupPath, nil),
 		reseed.Install(root, env),
 	)
 }

@@ -52,7 +52,7 @@ func (in *instance) awaitRest(ctx context.Context, limit time.Duration) bool {
 // That holds for a clone of one process, and with no host whose relay may have yet to notice a call.
 func (in *instance) timeLook() (noneRan func() bool) {
 	before, err := cores.ProcessTime(in.pid)
-	alone := err == nil && in.pages != nil && len(in.fn.AllowHosts) == 0 && len(in.cell.PIDs()) == 1
+	alone := err == nil && in.pages != nil && len(in.fn.ReachableHosts()) == 0 && len(in.cell.PIDs()) == 1
 	return func() bool {
 		after, err := cores.ProcessTime(in.pid)
 		return alone && err == nil && after == before

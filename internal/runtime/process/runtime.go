@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -33,6 +34,8 @@ type Config struct {
 	// These are as in egress.Relay.
 	Resolver *net.Resolver
 	Permits  egress.Permits
+	// Calls takes servers' calls to functions. If it is nil, they fail.
+	Calls *calls.Listener
 }
 
 // relayStopTime bounds Close's wait for hosts to take what servers wrote before they ended.
@@ -45,6 +48,7 @@ type processRuntime struct {
 	keep    func(function, instance, line string)
 	secrets Secrets
 	relay   egress.Relay
+	calls   *calls.Listener
 	digests digests
 
 	ctx     context.Context // ends at Close, and every process with it
@@ -64,7 +68,7 @@ type processRuntime struct {
 
 // New returns a runtime. Closing it kills all its processes.
 func New(config Config) runtime.Runtime {
-	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output}
+	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output, calls: config.Calls}
 	r.secrets = cmp.Or[Secrets](config.Secrets, noSecrets{})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.relay.Resolver, r.relay.Permits, r.relay.Closed = config.Resolver, config.Permits, r.ctx.Done()

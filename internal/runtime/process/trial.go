@@ -90,7 +90,7 @@ func (w *warmup) watchTimers(ctx context.Context, t *template, parent parentEvid
 		return timerEvidence{rested: true, findings: e.findings}, fmt.Errorf("trying a clone: %w", err)
 	}
 	defer in.end()
-	mayCall := len(w.fn.AllowHosts) > 0
+	mayCall := len(w.fn.ReachableHosts()) > 0
 	e.rested = in.awaitRest(ctx, restLimit) || in.cell.Err() != nil
 	if mayCall {
 		poll.Sleep(ctx, watchTime)

@@ -46,7 +46,7 @@ func SendStray(clone runtime.Instance, request []byte) {
 // the next one is in line, and answer passes the lane on to that.
 func HoldLane(clone runtime.Instance) (followed func() bool, answer func()) {
 	l := &clone.(*instance).line
-	r, _ := l.join(nil)
+	r, _ := l.join(nil, nil)
 	followed = func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()

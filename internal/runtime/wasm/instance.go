@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -35,6 +36,7 @@ type instance struct {
 	fn       manifest.Function
 	image    *image.Image // nil during a deploy
 	outbound *outbound.Pool
+	caller   *calls.Caller // nil if it calls no function
 	services *Services
 	serves   bool                 // its memory will never be captured, so it may know secrets
 	replica  bool                 // it starts itself, and serves
@@ -74,6 +76,7 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	}
 	p.output.Label(fn.Name, id, r.services.Output)
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
+	in.caller = r.services.Calls.NewCaller(fn)
 	in.services, in.retiring = &r.services, make(chan struct{})
 	in.stopping, in.line.places = make(chan struct{}), make([]*request, fn.Lanes()+1)
 	in.calls.open, in.calls.idle = map[wire.CallID]context.CancelFunc{}, make(chan func())

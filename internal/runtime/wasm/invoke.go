@@ -44,7 +44,7 @@ func (in *instance) InvokePipelined(ctx context.Context, dst, request []byte, pa
 
 // run sends a request and waits for its end. After runtime.ErrTimeout it is still open. The request is nil if it was never sent.
 func (in *instance) run(ctx context.Context, dst, encoded []byte, patience, timeout time.Duration) (*request, error) {
-	r, err := in.post(dst, encoded, patience, timeout)
+	r, err := in.post(ctx, dst, encoded, patience, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (in *instance) run(ctx context.Context, dst, encoded []byte, patience, time
 }
 
 // post puts a request in the line, and sends it.
-func (in *instance) post(dst, encoded []byte, patience, timeout time.Duration) (*request, error) {
+func (in *instance) post(ctx context.Context, dst, encoded []byte, patience, timeout time.Duration) (*request, error) {
 	if err := in.checkAlive(); err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func (in *instance) post(dst, encoded []byte, patience, timeout time.Duration) (
 			return nil, failure
 		}
 	}
-	r, err := in.line.join(dst)
+	r, err := in.line.join(dst, in.caller.Expect(ctx, encoded))
 	if err != nil {
 		<-in.traffic.sending
 		return nil, err

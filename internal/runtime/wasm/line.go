@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image/memfile"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -41,6 +42,7 @@ type request struct {
 	alone    bool      // no other was open as it joined
 	followed bool      // all lanes were taken then
 	overdue  bool
+	calls    *calls.Request // may be nil
 
 	done     chan struct{}
 	response []byte // the caller's buffer, to which the answer is appended
@@ -73,7 +75,7 @@ func (l *line) hasFreeLane() bool {
 }
 
 // join offers a request, which must then be sent before any that joins later.
-func (l *line) join(dst []byte) (*request, error) {
+func (l *line) join(dst []byte, caller *calls.Request) (*request, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	place := slices.Index(l.places, nil)
@@ -85,8 +87,11 @@ func (l *line) join(dst []byte) (*request, error) {
 	}
 	l.joined++
 	r := &request{ticket: wire.NewTicket(l.joined, place), began: time.Now(), alone: l.open == 0, done: make(chan struct{}), response: dst}
+	r.calls = caller
 	if l.open == l.lanes() {
 		l.follower, r.followed = r, true
+	} else {
+		r.calls.Begin()
 	}
 	l.places[place] = r
 	l.open++
@@ -183,8 +188,10 @@ func (l *line) close(cause error) {
 func (l *line) end(r *request, err error) {
 	if l.follower != nil {
 		l.follower.began = time.Now()
+		l.follower.calls.Begin()
 		l.follower = nil
 	}
+	r.calls.End()
 	l.places[r.ticket.Place()], r.err = nil, err
 	l.open--
 	if r.overdue {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
 	"github.com/forktree/forktree/internal/runtime/wasm/sandbox"
@@ -39,6 +40,7 @@ type Config struct {
 type Services struct {
 	Secret    func(name string) ([]byte, error)
 	Databases *pgpool.Pools
+	Calls     *calls.Listener
 	Output    func(function, instance, line string) // must not block
 }
 

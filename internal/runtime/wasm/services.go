@@ -25,7 +25,7 @@ func (in *instance) newAccess() *access {
 	warmUp := in.image == nil
 	a := &access{in: in, rules: outbound.Rules{
 		Owner:      fmt.Sprint(in.fn.Name, " ", in.state.Release, " ", warmUp),
-		AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes,
+		AllowHosts: in.fn.ReachableHosts(), MaxBodyBytes: in.fn.MaxBodyBytes, Caller: in.caller,
 	}}
 	if in.services.Databases != nil {
 		a.database = in.services.Databases.Client(&in.fn, in.state.Release, warmUp)
@@ -35,6 +35,9 @@ func (in *instance) newAccess() *access {
 
 // end takes back all that was lent. The access may be nil.
 func (a *access) end() {
+	if a != nil && a.in.caller != nil {
+		a.in.outbound.EndCalls(a.in.caller)
+	}
 	if a != nil && a.database != nil {
 		a.database.Close()
 	}

@@ -66,7 +66,7 @@ type strayCalls struct {
 func (w *warmup) noteCall(call preflight.Call) {
 	const mostNamed = 64
 	call = preflight.Call{To: call.To, Database: call.Database}
-	allowed := call.Database && slices.Contains(w.fn.Databases, call.To) || !call.Database && outbound.Lists(w.fn.AllowHosts, call.To)
+	allowed := call.Database && slices.Contains(w.fn.Databases, call.To) || !call.Database && outbound.Lists(w.fn.ReachableHosts(), call.To)
 	if !allowed || preflight.CheckWarmupHosts(w.fn, []preflight.Call{call}) == nil {
 		return
 	}
@@ -180,7 +180,7 @@ func (w *warmup) findHotMemory(in *instance) error {
 
 // dismiss lets a trial finish what it may have taken on from a host.
 func (in *instance) dismiss() {
-	if len(in.fn.AllowHosts)+len(in.fn.Databases) > 0 {
+	if len(in.fn.ReachableHosts())+len(in.fn.Databases) > 0 {
 		in.Stop()
 		<-in.gone
 	}

@@ -169,7 +169,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	if err == nil {
 		err = p.awaitPages(ctx, in)
 	}
-	if err != nil && len(fn.AllowHosts)+len(fn.Databases) > 0 {
+	if err != nil && len(fn.ReachableHosts())+len(fn.Databases) > 0 {
 		process.Stop() // its hook or a timer may have taken work from a host
 	} else if err != nil {
 		process.Kill()

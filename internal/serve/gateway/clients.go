@@ -9,10 +9,11 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/peer/lobby"
 	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/runtime/calls"
 )
 
 // clientKeyHeader carries the value of Options.ClientHeader to whichever node runs the request.
-const clientKeyHeader = "Forktree-Client-Key"
+const clientKeyHeader = calls.ClientKeyHeader
 
 const (
 	// A client that is refused for its own excess hears so once in refusalInterval, and
@@ -46,6 +47,9 @@ func clientBy(key []byte, ip netip.Addr) fair.Client {
 
 // identify tells who sent a request, and makes its connection count for that client.
 func (g *Gateway) identify(x *Exchange, host string) (sender, fair.Client) {
+	if x.from != nil {
+		return sender{}, 0
+	}
 	from := g.options.Proxies.senderOf(x, host)
 	if name := g.options.ClientHeader; name != "" {
 		from.key = x.request.Header.Peek(name)

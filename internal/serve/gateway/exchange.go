@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/hop"
 )
 
@@ -23,10 +24,11 @@ const (
 
 // A connection is what an exchange needs to know of the one that it is on.
 type connection struct {
-	conn     stream  // the account, or TLS over it
-	peer     address // the other end, which may be a proxy
-	https    bool    // the client speaks TLS
-	unnamed  bool    // a proxy has left out the PROXY header that it owes
+	conn     stream      // the account, or TLS over it
+	peer     address     // the other end, which may be a proxy
+	https    bool        // the client speaks TLS
+	unnamed  bool        // a proxy has left out the PROXY header that it owes
+	from     *calls.Conn // nil unless it carries an instance's calls
 	hangUp   *hangUp
 	account  *account
 	owner    *share // of the account, between requests; nil for a trusted proxy
@@ -48,7 +50,8 @@ type Exchange struct {
 	bodyUnread  bool
 	answering   bool // some of the answer may have been sent
 	answered    bool
-	traceparent string // if set, it replaces the client's
+	traceparent string      // if set, it replaces the client's
+	call        *calls.Call // nil for a client's request
 
 	// Scratch space: the request and the response in package abi's format, and
 	// the response in HTTP's.

@@ -95,7 +95,7 @@ func newHangUpPoller() (*hangUpPoller, error) {
 func (p *hangUpPoller) close() { p.file.Close() }
 
 // watch reports the socket's end to h, until forget is called with the id.
-func (p *hangUpPoller) watch(socket *net.TCPConn, h *hangUp) (id uint64, err error) {
+func (p *hangUpPoller) watch(socket syscall.Conn, h *hangUp) (id uint64, err error) {
 	p.mu.Lock()
 	p.lastID++
 	id = p.lastID

@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/hop"
 	"github.com/forktree/forktree/internal/sys/panics"
@@ -15,7 +16,7 @@ import (
 
 const (
 	ownHeaders      = "Forktree" // the first word of their names
-	requestIDHeader = "Forktree-Request-Id"
+	requestIDHeader = calls.RequestIDHeader
 	snapshotHeader  = "Forktree-Snapshot"
 	// InstanceHeader is on every answer of a function's, and on none of the platform's own.
 	InstanceHeader = "Forktree-Instance"
@@ -35,10 +36,9 @@ func (g *Gateway) Handle(x *Exchange) {
 	}()
 	uri, host := x.Target()
 	directory := g.directory.Load()
-	name, rest, ok := directory.hosts.locate(host, uri)
-	f := directory.functions[name]
+	f, rest, ok := directory.find(x)
 	x.last = x.last || g.draining.Load()
-	if x.unreadable == nil && (isHealthCheck(uri) || !ok || f == nil || x.asksForStream()) {
+	if x.unreadable == nil && x.from == nil && (isHealthCheck(uri) || !ok || f == nil || x.asksForStream()) {
 		defer x.account.assign(x.owner)
 		g.paceOwnAnswer(x, host)
 	}
@@ -53,6 +53,8 @@ func (g *Gateway) Handle(x *Exchange) {
 		unknownFunction.write(x, id)
 	case x.asksForStream():
 		streamAsked.write(x, id)
+	case x.from != nil:
+		f.handleCall(x, rest, host, id)
 	default:
 		f.handle(x, rest, host, id)
 	}
@@ -123,9 +125,14 @@ func splitURI(uri string) (name, rest string, ok bool) {
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
 	from, client := g.identify(x, host)
-	x.account.budget.noteCaller(x.account.budget.shareOf(client))
+	if x.call == nil {
+		x.account.budget.noteCaller(x.account.budget.shareOf(client))
+	}
 	trouble := x.encode(uri, host, from, id, int(spec.MaxBodyBytes))
-	if trouble == nil && !f.withinRateLimit(x.encoded, spec.RateLimit) {
+	budget := spec.Deadline
+	if trouble == nil && x.call != nil {
+		budget, trouble = admitCall(x.call.Terms, budget)
+	} else if trouble == nil && !f.withinRateLimit(x.encoded, spec.RateLimit) {
 		f.pause(x.hangUp.ctx, client)
 		return dispatch.Answer{}, rateLimited
 	}
@@ -140,8 +147,10 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	}
 	ctx := x.hangUp.beginRequest(x.in)
 	defer x.hangUp.endRequest()
+	ctx, endCall := x.callContext(ctx)
+	defer endCall()
 	began := time.Now()
-	answer, trouble := f.serve(ctx, x.response, x.encoded, route.Client, began.Add(spec.Deadline))
+	answer, trouble := f.serve(ctx, x.response, x.encoded, route.Client, began.Add(budget))
 	took := time.Since(began)
 	f.requestTime.Add(int64(took))
 	f.latencies.record(took, spec.Deadline, trouble == nil)
@@ -157,13 +166,17 @@ func (x *Exchange) encode(uri, host string, from sender, id abi.Field, bodyLimit
 	}
 	named := x.namedByConnection()
 	for rawName, value := range x.request.Header.AllInOrder() {
-		if name := string(rawName); passesThrough(name) && !named.Has(name) && from.maySend(rawName) &&
+		if name := string(rawName); passesThrough(name) && !named.Has(name) && (x.call != nil || from.maySend(rawName)) &&
 			!strings.EqualFold(name, "Host") && !(traced && strings.EqualFold(name, tracing.Header)) {
 			b.AddField(rawName, value)
 		}
 	}
 	b.AddField([]byte("Via"), x.via())
-	from.addTo(&b)
+	if x.call != nil {
+		x.addCallFields(&b, id.Value)
+	} else {
+		from.addTo(&b)
+	}
 	b.AddField([]byte(id.Name), []byte(id.Value))
 	if b.Fields() > abi.MaxFields {
 		return tooManyHeaders

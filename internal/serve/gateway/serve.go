@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
@@ -206,6 +207,9 @@ func (g *Gateway) ServePeer(ctx context.Context, from string, payload []byte) []
 	defer peerBuffers.Put(buffer)
 	reply := handBack{repeatable: call.repeatable}
 	span := g.tracePeer(call)
+	if terms, isCall := calls.ReadTerms(call.request); isCall {
+		ctx = calls.WithTerms(ctx, terms)
+	}
 	reply.answer, reply.problem = f.place(ctx, buffer[:0], call.request, call.origin, time.Now().Add(call.budget), call.repeatable)
 	if len(reply.answer.Response) > smallRequest {
 		if g.fillsLink(caller, from, dropRepliesAt) {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/panics"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
@@ -94,7 +95,7 @@ func (s *Server) Serve() {
 			}
 			time.Sleep(shedPause)
 		}
-		c := s.newClient(conn.(*net.TCPConn))
+		c := s.newClient(conn.(rawio.Socket))
 		s.mu.Lock()
 		if s.draining.Load() {
 			c.close()
@@ -144,14 +145,14 @@ func (s *Server) stop(each func(*client)) {
 type client struct {
 	connection
 	server  *Server
-	socket  *net.TCPConn
+	socket  rawio.Socket
 	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
 
 	mu   sync.Mutex // guards idle, and the deadline that goes with it
 	idle bool
 }
 
-func (s *Server) newClient(socket *net.TCPConn) *client {
+func (s *Server) newClient(socket rawio.Socket) *client {
 	if raw, err := socket.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 	}
@@ -159,10 +160,11 @@ func (s *Server) newClient(socket *net.TCPConn) *client {
 	if s.tls != nil {
 		fixed += tlsBytes
 	}
-	account := s.budget.open(rawio.Wrap(socket), readiness(socket), fixed)
+	account := s.budget.open(rawStream(socket), readiness(socket), fixed)
 	c := &client{server: s, socket: socket, connection: connection{
 		conn: account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining,
 	}}
+	c.from, _ = socket.(*calls.Conn)
 	if s.proxies.Header == ProxyProtocol && s.proxies.include(c.peer.ip) {
 		c.proxied = &proxiedStream{stream: account}
 		c.conn = c.proxied
@@ -175,7 +177,7 @@ func (s *Server) newClient(socket *net.TCPConn) *client {
 
 // ownerOf returns the share that a connection counts against, or nil.
 func (s *Server) ownerOf(peer address) *share {
-	if s.proxies.include(peer.ip) {
+	if _, forCalls := s.listener.(*calls.Listener); forCalls || s.proxies.include(peer.ip) {
 		return nil
 	}
 	return s.budget.shareOf(clientBy(nil, peer.ip))
@@ -259,7 +261,7 @@ func (c *client) serveArrived() (open, answered bool) {
 			return false, false
 		}
 		if c.server.handler(x); !x.answered {
-			c.socket.SetLinger(0) // or the kernel would keep what is unsent
+			dropUnsent(c.socket) // or the kernel would keep what is unsent
 			return false, false
 		}
 		if x.last || !x.moreArrived() {

@@ -14,7 +14,7 @@ func (f *Function) traceClient(x *Exchange) *tracing.Span {
 	if tracer == nil {
 		return nil
 	}
-	span := tracer.Enter(x.request.Header.Peek(tracing.Header), f.spec.Load().Name)
+	span := tracer.Enter(x.parentSpan(), f.spec.Load().Name)
 	if x.traceparent = ""; span != nil {
 		x.traceparent = span.Traceparent()
 	}

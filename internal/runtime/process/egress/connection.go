@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
@@ -29,6 +30,8 @@ type connection struct {
 	inside, outside atomic.Pointer[net.TCPConn] // nil until they are open
 	accepted        chan *net.TCPConn
 	target          string
+	callee          string // the function that it leads to, if any; it then has no outside
+	caller          *calls.Caller
 	limited         bool         // it needs a permit
 	severed         atomic.Bool  // the node has closed it, and no server
 	resendPause     atomic.Int64 // the kernel's, if the host was silent as it was closed
@@ -38,6 +41,7 @@ type connection struct {
 	tls        bool
 	taken      uint64    // bytes from the server; its end counts as one, as it does in TCP
 	asked      bool      // the server has spoken last
+	askedAt    time.Time // when, if it was to a function
 	delivering bool      // the host's bytes are on their way to the server
 	delivered  time.Time // when some last arrived, if the server may want more
 	done       bool      // the host has no more to say
@@ -51,6 +55,9 @@ func (c *connection) busy() bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.callee != "" {
+		return c.callsBusy(inside)
+	}
 	silence := plainSilence
 	if c.tls {
 		silence = tlsSilence

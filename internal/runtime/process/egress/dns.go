@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 const (
@@ -117,6 +119,12 @@ func (s *Session) resolve(name string, kind dnsmessage.Type) ([]dnsmessage.Resou
 	host := name
 	for kind != dnsmessage.TypeA && strings.HasPrefix(host, "_") && strings.Contains(host, ".") { // as in _mongodb._tcp.example.com
 		_, host, _ = strings.Cut(host, ".")
+	}
+	if callee, isCall := manifest.Callee(host); isCall && !s.config.Caller.MayCall(callee) {
+		s.sayOnce(fmt.Sprintf("the server looked up %q, but calls does not list %s", host, callee))
+		return nil, dnsmessage.RCodeNameError
+	} else if isCall && kind != dnsmessage.TypeA {
+		return nil, dnsmessage.RCodeSuccess // no resolver outside knows of it
 	}
 	if len(portsOf(s.config.Allowed, host)) == 0 || !hostName.MatchString(name) {
 		if kind == dnsmessage.TypeA && strings.Contains(name, ".") {

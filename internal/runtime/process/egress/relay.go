@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/outbound"
 )
 
@@ -102,6 +104,7 @@ type Config struct {
 	Allowed []string       // as in allow_hosts
 	Limits  map[string]int // as in connection_limits
 	Names   []string       // what Session.Names gave for the instance's parent
+	Caller  *calls.Caller  // for connections to functions; may be nil
 	Tap     Tap
 	Output  io.Writer // the instance's own
 
@@ -168,6 +171,7 @@ func (s *Session) sayOnce(text string) {
 func (s *Session) dialAll(g *gate, route Route) {
 	places := make(chan struct{}, max(maxConnections, connectionsPerRequest*s.config.Lanes))
 	dials := 0
+	callee, isCall := manifest.Callee(route.Host)
 	dial := func(first syn) {
 		key, requests := ends{first.from(), route.Inside}, s.config.Requests()
 		s.mu.Lock()
@@ -179,7 +183,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 			s.config.Tap.Dial(route.Target())
 		}
 		wait, ok := time.Duration(0), len(places) < cap(places)
-		if ok && dials < pacedDials && !s.config.Tap.HoldBack {
+		if ok && dials < pacedDials && !isCall && !s.config.Tap.HoldBack {
 			wait, ok = s.relay.pace(route.Target(), len(places), requests)
 		}
 		if !ok {
@@ -189,7 +193,10 @@ func (s *Session) dialAll(g *gate, route Route) {
 		dials++
 		places <- struct{}{}
 		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target()}
-		c.limited = s.relay.Permits != nil && outbound.LimitOf(s.config.Limits, c.target) > 0
+		if isCall {
+			c.callee, c.caller = callee, s.config.Caller
+		}
+		c.limited = !isCall && s.relay.Permits != nil && outbound.LimitOf(s.config.Limits, c.target) > 0
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
 			s.serve(c, g, first, route.Target())
@@ -235,6 +242,10 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	if s.config.Tap.HoldBack {
 		time.Sleep(holdTime)
 		g.refuse(first)
+		return
+	}
+	if c.callee != "" {
+		s.serveCalls(c, g, first)
 		return
 	}
 	release, err := s.awaitPermit(target)

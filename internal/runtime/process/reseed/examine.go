@@ -132,7 +132,7 @@ func (e *examination) examineProcess(pid int) error {
 			case s == goRuntime && name != e.Name(executable): // a library in Go says nothing about its program
 			case s.isRuntime:
 				all = append(all, s)
-			case senderAdvice[s.what] != "" && len(e.Function.AllowHosts) == 0: // it can send nothing
+			case senderAdvice[s.what] != "" && len(e.Function.ReachableHosts()) == 0: // it can send nothing
 			case s.renewedWith == refused:
 				e.refuseLibrary(s.what, s.advice)
 			case !mapped[s.renewedWith]:

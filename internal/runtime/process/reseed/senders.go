@@ -51,7 +51,7 @@ var senderTraces = []senderTrace{
 var senderAdvice = map[string]string{mongoSession: sessionAdvice, kafkaProducer: producerAdvice}
 
 func examineSenders(server Server, refuse func(name, advice string)) error {
-	if len(server.Function.AllowHosts) == 0 {
+	if len(server.Function.ReachableHosts()) == 0 {
 		return nil
 	}
 	const step, overlap = 256 << 10, 64 // bytes

@@ -1,0 +1,59 @@
+// Package chain holds the rules for calls between functions: what a call inherits
+// from the request that made it, when it is refused, and its place in a queue.
+package chain
+
+import "time"
+
+// MaxDepth is how many calls may lie between a client and a request. It ends a cycle.
+const MaxDepth = 16
+
+// Unhurried is the time left to work that no request waits for.
+const Unhurried = 24 * time.Hour
+
+// Terms are what a request passes on to its calls.
+type Terms struct {
+	Priority int           // of the function that the client asked
+	Depth    int           // 0 for a client's request
+	Left     time.Duration // until a caller's timeout, after which nobody waits for the answer
+}
+
+// Before reports whether a request goes ahead of one that is already queued.
+// Within a priority, work that has begun comes before new work, and the further on the sooner.
+func (t Terms) Before(queued Terms) bool {
+	if t.Priority != queued.Priority {
+		return t.Priority > queued.Priority
+	}
+	return t.Depth > queued.Depth
+}
+
+// Inherit returns the terms of a call that one of these requests has made. There must be at least one.
+// They are the most lenient of any, so that no call is refused for another request's sake.
+func Inherit(requests ...Terms) Terms {
+	t := requests[0]
+	for _, other := range requests[1:] {
+		t = Terms{Priority: max(t.Priority, other.Priority), Depth: min(t.Depth, other.Depth), Left: max(t.Left, other.Left)}
+	}
+	t.Depth++
+	return t
+}
+
+// A Verdict says whether a call may go on.
+type Verdict uint8
+
+const (
+	Admitted Verdict = iota
+	TooDeep
+	OutOfTime
+)
+
+// Admit judges a call to a function with the given deadline. The budget takes that deadline's place, so every wait
+// for an instance has an end, even where callers hold all of them.
+func (t Terms) Admit(deadline time.Duration) (budget time.Duration, v Verdict) {
+	switch {
+	case t.Depth > MaxDepth:
+		return 0, TooDeep
+	case t.Left <= 0:
+		return 0, OutOfTime
+	}
+	return min(deadline, t.Left), Admitted
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/plan/chain"
+	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/sys/rawio"
+	"github.com/forktree/forktree/internal/telemetry/tracing"
+)
+
+// A call from another function takes a client's way through the gateway. This file has what differs.
+
+var (
+	callTooDeep = &problem{"call_too_deep", http.StatusLoopDetected, false,
+		"The call is more than " + strconv.Itoa(chain.MaxDepth) + " calls from a client. Functions may be calling each other in a cycle."}
+	callOutOfTime = &problem{"caller_out_of_time", http.StatusGatewayTimeout, false,
+		"The request that made this call, or one that waits for it, has run past its timeout."}
+)
+
+const tracestateHeader = "Tracestate"
+
+// find returns the function that a request is for, or nil if it may reach none of that name, and the URI that the function sees.
+// ok is false if the request names no function.
+func (d *directory) find(x *Exchange) (f *Function, rest string, ok bool) {
+	uri, host := x.Target()
+	if x.from != nil { // whatever its Host, which a proxy may have copied from its own client
+		return d.functions[x.from.Callee], uri, true
+	}
+	name, rest, ok := d.hosts.locate(host, uri)
+	if f = d.functions[name]; f != nil && f.spec.Load().Private {
+		f = nil
+	}
+	return f, rest, ok
+}
+
+func (f *Function) handleCall(x *Exchange, uri, host string, id abi.Field) {
+	header := &x.request.Header
+	clues := calls.Clues{RequestID: header.Peek(requestIDHeader), Traceparent: header.Peek(tracing.Header)}
+	clues.Sample = len(header.Peek(abi.SampleHeader)) > 0
+	if depth := header.Peek(calls.DepthHeader); len(depth) > 0 {
+		clues.Depth, _ = strconv.Atoi(string(depth)) // what is no number says nothing
+	}
+	var priority *int
+	if own := f.gateway.directory.Load().functions[x.from.Caller.Function]; own != nil {
+		priority = &own.spec.Load().Priority
+	}
+	made := x.from.Caller.BeginCall(clues, priority)
+	x.call = &made
+	defer func() {
+		x.call = nil
+		made.End()
+	}()
+	f.handle(x, uri, host, id)
+}
+
+// admitCall returns how long a call may take to find an instance.
+func admitCall(terms chain.Terms, deadline time.Duration) (time.Duration, *problem) {
+	budget, verdict := terms.Admit(deadline)
+	switch verdict {
+	case chain.TooDeep:
+		return 0, callTooDeep
+	case chain.OutOfTime:
+		return 0, callOutOfTime
+	}
+	return budget, nil
+}
+
+// callContext gives a call's context its terms, and ends it as a hang-up would once the caller has run out of time.
+func (x *Exchange) callContext(ctx context.Context) (_ context.Context, end func()) {
+	made := x.call
+	if made == nil {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(made.Terms.Left, func() {
+		if made.Abandoned() {
+			cancel()
+		}
+	})
+	return calls.WithTerms(ctx, made.Terms), func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// parentSpan returns the request's own traceparent, or else that of the request that made the call.
+func (x *Exchange) parentSpan() []byte {
+	own := x.request.Header.Peek(tracing.Header)
+	if len(own) == 0 && x.call != nil {
+		return x.call.Traceparent
+	}
+	return own
+}
+
+// addCallFields takes the place of sender.addTo.
+func (x *Exchange) addCallFields(request *abi.Builder, requestID string) {
+	made := x.call
+	calls.AddTerms(request, x.from.Caller.Function, made.Terms)
+	if len(x.request.Header.Peek(tracing.Header)) == 0 && len(made.Traceparent) > 0 {
+		if x.traceparent == "" {
+			request.AddField([]byte(tracing.Header), made.Traceparent)
+		}
+		if len(made.Tracestate) > 0 {
+			request.AddField([]byte(tracestateHeader), made.Tracestate)
+		}
+	}
+	if made.Sample {
+		request.AddField([]byte(abi.SampleHeader), []byte("1"))
+	}
+	// A timer's call can pass for an open request's, so the function is told of no buyer's address, which it might act on.
+	request.AddField([]byte(abi.ClientAddrHeader), []byte("0.0.0.0:0"))
+	// Overload was shared out where the client came in, so each call counts as a client of its own.
+	request.AddField([]byte(clientKeyHeader), []byte(requestID))
+}
+
+// rawStream leaves a call's socket as it is, since its instance watches what passes.
+func rawStream(socket rawio.Socket) stream {
+	if conn, isCall := socket.(*calls.Conn); isCall {
+		return conn
+	}
+	return rawio.Wrap(socket)
+}
+
+// dropUnsent makes the socket's close a reset.
+func dropUnsent(socket rawio.Socket) {
+	if raw, err := socket.SyscallConn(); err == nil { // these fail only if it is closed
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		})
+	}
+}

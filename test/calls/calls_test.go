@@ -1,0 +1,82 @@
+package calls_test
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+const traceID = "4bf92f3577b34da6a3ce929d0e0e4736"
+
+func traced(id string) http.Header {
+	return http.Header{"Traceparent": {"00-" + id + "-00f067aa0ba902b7-01"}}
+}
+
+func TestCallsReachPrivateFunctionsWithTheirCallersTerms(t *testing.T) {
+	inBothRuntimes(t, []int{2}, func(t *testing.T, s *shop) {
+		rates, pricing, checkout := s.function("rates"), s.function("pricing", "rates"), s.function("checkout", "pricing", "absent")
+		rates.Private, rates.Quota, rates.Hosts = true, 1, []string{"rates.example.com"}
+		pricing.Private, pricing.Quota = true, 1
+		checkout.Priority, checkout.Timeout, checkout.Quota = 7, 40*time.Second, 1
+		for i, fn := range []manifest.Function{rates, pricing, checkout} {
+			s.deploy(fn)
+			s.place(fn.Name, s.Nodes[i%2].Name)
+		}
+
+		forged := traced(traceID)
+		for _, name := range []string{"Caller", "Call-Depth", "Priority", "Time-Left-Ms", "Sample"} {
+			forged.Set("Forktree-"+name, "1")
+		}
+		for _, query := range []string{"to=pricing,rates", "to=pricing,rates&forward=1"} {
+			l := s.expect(s.ask("checkout", query, forged), "checkout pricing rates")
+			if l.Header["forktree-caller"]+l.Header["forktree-call-depth"]+l.Header["forktree-priority"] != "" {
+				t.Errorf("a client passed for a function: %v", l.Header)
+			}
+			got := l.Next.Next.Header
+			left, _ := strconv.Atoi(got["forktree-time-left-ms"])
+			if got["forktree-caller"] != "pricing" || got["forktree-call-depth"] != "2" || got["forktree-priority"] != "7" ||
+				left <= 0 || left > 40_000 || !strings.Contains(got["traceparent"], traceID) {
+				t.Errorf("with %s, rates got %v", query, got)
+			}
+		}
+
+		for _, host := range []string{"", "rates.localhost", "rates.example.com", "rates.forktree.internal"} {
+			forged.Set("Host", host)
+			s.expect(s.ask("rates", "", forged), "unknown_function")
+		}
+		s.expect(s.ask("checkout", "to=absent", nil), "checkout unknown_function")
+		unlisted := s.expect(s.ask("checkout", "to=rates", nil), "checkout error")
+		if want := map[string]string{"go": "add it to calls", "node": "ENOTFOUND"}[s.language]; !strings.Contains(unlisted.Error, want) {
+			t.Errorf("a call that is not listed got %q", unlisted.Error)
+		}
+	})
+}
+
+func TestCallsKeepTheContractForClones(t *testing.T) {
+	inBothRuntimes(t, []int{2}, func(t *testing.T, s *shop) {
+		s.deploy(s.function("pricing"))
+		refused := func(fn manifest.Function, key string) {
+			t.Helper()
+			err := s.tryDeploy(fn)
+			if err == nil || !strings.Contains(err.Error(), key) || !strings.Contains(err.Error(), "pricing.forktree.internal") {
+				t.Fatalf("want a refusal that names %s, got %v", key, err)
+			}
+		}
+		checkout := s.function("checkout", "pricing")
+		checkout.AllowHosts, checkout.Clone.Mode = nil, manifest.CloneOn
+		checkout.Env["AT_START"], checkout.Sample.Path = "to=pricing", "/?to=pricing"
+		refused(checkout, "warmup_hosts")
+
+		checkout.Clone.WarmupHosts = []string{"pricing"}
+		s.deploy(checkout)
+		s.place("checkout", "s0-n0", "s0-n1")
+		s.expect(s.expect(s.ask("checkout", "to=pricing", nil), "checkout pricing").AtStart, "checkout pricing")
+
+		checkout.Env["EVERY_SECOND"] = "to=pricing"
+		refused(checkout, "background_hosts")
+	})
+}
