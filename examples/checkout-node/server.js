@@ -1,6 +1,7 @@
 import { randomBytes } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import Fastify from 'fastify';
+import { callAll } from './calls.js';
 import { pay } from './payments.js';
 import { readSettings, serviceMillis } from './settings.js';
 import { Shop } from './shop.js';
@@ -38,8 +39,14 @@ app.all('/*', async (request, reply) => {
   const { totalCents, digest, versions, venue } = shop.sell(key, quantity);
   const receipt = `Order ${order}: ${quantity} x ${venue}, ${totalCents} cents`;
   await waitUntil(done);
+  const { buyer = '', 'forktree-sample': sample } = request.headers;
+  let calls = '';
+  if (settings.callees.length > 0) {
+    const { replies, failed } = await callAll(settings.callees, buyer, `{"key":${key},"quantity":${quantity}}`);
+    calls = `,"calls":[${replies}]`;
+    if (failed) return reply.code(502).type('application/json').send(`{"error":"a call failed"${calls}}\n`);
+  }
   if (settings.provider) {
-    const { buyer = '', 'forktree-sample': sample } = request.headers;
     try {
       await pay(settings.provider, { order, buyer, cents: totalCents, dry_run: sample === '1' });
     } catch (error) {
@@ -48,7 +55,7 @@ app.all('/*', async (request, reply) => {
   }
   reply.type('application/json');
   return `{"order":"${order}","key":${key},"quantity":${quantity},"total_cents":${totalCents},` +
-    `"digest":"${digest}","versions":[${versions}]${dataVersion},"receipt":"${receipt}"}\n`;
+    `"digest":"${digest}","versions":[${versions}]${dataVersion},"receipt":"${receipt}"${calls}}\n`;
 });
 
 // This stands for the rest of a checkout's work. Timers count whole

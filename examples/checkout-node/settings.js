@@ -27,6 +27,7 @@ export function readSettings(env) {
     version: BigInt(env.DATA_VERSION || 1),
     changes: (env.DATA_CHANGES ?? '').split(' ').filter(Boolean).map(BigInt),
     provider: env.PAYMENTS_URL ? new URL(env.PAYMENTS_URL) : undefined,
+    callees: (env.CALLS ?? '').split(' ').filter(Boolean).map((url) => new URL(url)),
     mean,
     sigma: p99 > mean && mean > 0 ? z - Math.sqrt(Math.max(z * z - 2 * Math.log(p99 / mean), 0)) : 0,
   };

@@ -32,7 +32,8 @@ type order struct {
 	Versions   []uint64
 	Venue      string
 
-	paying time.Duration // spent on the payment, which comes on top of the service time
+	replies []byte        // of its calls, as JSON
+	waiting time.Duration // spent on calls and the payment, which come on top of the service time
 }
 
 // A workspace is what one checkout needs while it is open. They are reused, to make less garbage.
@@ -47,7 +48,10 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 // checkout carries none of their code.
 var extras []func(*shop, *http.Request, *order) error
 
-var errPayment = errors.New("the payment failed")
+var (
+	errPayment = errors.New("the payment failed")
+	errCall    = errors.New("a call failed")
+)
 
 var started = time.Now()
 
@@ -69,6 +73,11 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 		if err := extra(s, r, o); errors.Is(err, errPayment) {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 			return
+		} else if errors.Is(err, errCall) {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusBadGateway)
+			fmt.Fprintf(w, `{"error":"%v","calls":%s}`+"\n", err, o.replies)
+			return
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
@@ -81,7 +90,7 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Write(s.appendJSON(buffer.AvailableBuffer(), o, buffer.Bytes()))
-	s.waitUntil(done + o.paying)
+	s.waitUntil(done + o.waiting)
 }
 
 // appendJSON is much cheaper than encoding/json. Nothing here needs escaping,
@@ -104,7 +113,11 @@ func (s *shop) appendJSON(dst []byte, o *order, receipt []byte) []byte {
 		dst = strconv.AppendUint(append(dst, `,"data_version":`...), s.version, 10)
 	}
 	dst = append(append(dst, `,"receipt":"`...), receipt...)
-	return append(dst, "\"}\n"...)
+	dst = append(dst, '"')
+	if o.replies != nil {
+		dst = append(append(dst, `,"calls":`...), o.replies...)
+	}
+	return append(dst, "}\n"...)
 }
 
 // waitUntil stands for the rest of a checkout's work. Every wait ends a little

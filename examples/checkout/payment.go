@@ -36,7 +36,7 @@ func pay(_ *shop, r *http.Request, o *order) error {
 	if err := callProvider(r, charge{o.Order, r.Header.Get("Buyer"), o.TotalCents, sdk.IsSample(r)}); err != nil {
 		return fmt.Errorf("%w: %w", errPayment, err)
 	}
-	o.paying = now() - began
+	o.waiting += now() - began
 	return nil
 }
 

@@ -4,6 +4,7 @@ import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -23,7 +24,10 @@ public final class Checkout extends AbstractHandler {
     private final Shop shop = new Shop(settings);
     private final String dataVersion = settings.changes.length == 0 ? "" : ",\"data_version\":" + Long.toUnsignedString(settings.version);
     private final SecureRandom random = new SecureRandom();
-    private final Payments payments = settings.paymentsUrl.isEmpty() ? null : new Payments(settings.paymentsUrl);
+    private final HttpClient client = settings.paymentsUrl.isEmpty() && settings.callees.isEmpty()
+            ? null : HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Calls calls = settings.callees.isEmpty() ? null : new Calls(client, settings.callees);
+    private final Payments payments = settings.paymentsUrl.isEmpty() ? null : new Payments(client, settings.paymentsUrl);
 
     public static void main(String[] args) throws Exception {
         var checkout = new Checkout();
@@ -39,7 +43,7 @@ public final class Checkout extends AbstractHandler {
             body = switch (path) {
                 case "/healthz" -> "{}\n";
                 case "/checksum" -> checksum(request);
-                default -> sell(request);
+                default -> sell(request, response);
             };
             response.setContentType("application/json");
         } catch (IllegalArgumentException | JsonParseException | Payments.Failure e) {
@@ -53,7 +57,7 @@ public final class Checkout extends AbstractHandler {
         base.setHandled(true);
     }
 
-    private String sell(HttpServletRequest request) throws IOException, Payments.Failure {
+    private String sell(HttpServletRequest request, HttpServletResponse response) throws IOException, Payments.Failure {
         long done = System.nanoTime() + settings.serviceNanos();
         UnaryOperator<String> cart = cart(request);
         long key = whole(cart, "key", 0), quantity = whole(cart, "quantity", 1);
@@ -72,8 +76,17 @@ public final class Checkout extends AbstractHandler {
         for (long left; (left = done - System.nanoTime()) > 0; ) {
             LockSupport.parkNanos(left);
         }
+        String buyer = Objects.requireNonNullElse(request.getHeader("Buyer"), "");
+        if (calls != null) {
+            Calls.Result called = calls.callAll(buyer, "{\"key\":" + Long.toUnsignedString(key) + ",\"quantity\":" + quantity + "}");
+            String ending = ",\"calls\":" + called.replies() + "}\n";
+            if (called.failed()) {
+                response.setStatus(HttpServletResponse.SC_BAD_GATEWAY);
+                return "{\"error\":\"a call failed\"" + ending;
+            }
+            answer = answer.substring(0, answer.lastIndexOf('}')) + ending;
+        }
         if (payments != null) {
-            String buyer = Objects.requireNonNullElse(request.getHeader("Buyer"), "");
             payments.pay(order, buyer, sale.totalCents(), "1".equals(request.getHeader("Forktree-Sample")));
         }
         return answer;

@@ -20,10 +20,11 @@ final class Payments {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final JsonPrimitive TRUE = new JsonPrimitive(true);
 
-    private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient client;
     private final URI provider;
 
-    Payments(String url) {
+    Payments(HttpClient client, String url) {
+        this.client = client;
         provider = URI.create(url);
     }
 

@@ -1,4 +1,6 @@
+import java.net.URI;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -14,6 +16,7 @@ final class Settings {
     /** The offers in a million that each of the latest versions changed. */
     final long[] changes;
     final String paymentsUrl;
+    final List<URI> callees;
     private final double meanMillis, sigma;
 
     Settings(Map<String, String> env) {
@@ -33,6 +36,7 @@ final class Settings {
         changes = Arrays.stream(env.getOrDefault("DATA_CHANGES", "").split(" "))
                 .filter(field -> !field.isEmpty()).mapToLong(Long::parseUnsignedLong).toArray();
         paymentsUrl = env.getOrDefault("PAYMENTS_URL", "");
+        callees = Arrays.stream(env.getOrDefault("CALLS", "").split(" ")).filter(url -> !url.isEmpty()).map(URI::create).toList();
         meanMillis = number(env, "SERVICE_MS", 0);
         double p99 = number(env, "SERVICE_P99_MS", 0);
         sigma = p99 > meanMillis && meanMillis > 0 ? Z99 - Math.sqrt(Math.max(Z99 * Z99 - 2 * Math.log(p99 / meanMillis), 0)) : 0;

@@ -43,7 +43,7 @@ type Entry struct {
 // A Ledger holds the books, and what buyers were told. Those of several machines
 // merge into one. It survives a round trip through JSON.
 type Ledger struct {
-	Accounts  map[uint64]Account `json:"accounts"`  // by the buyer's number
+	Accounts  map[uint64]Account `json:"accounts"`  // see accountOf
 	Anonymous [2]int             `json:"anonymous"` // entries that name no buyer, as the sample's would
 }
 
@@ -57,26 +57,35 @@ func hash(order string) uint64 {
 	return max(h.Sum64(), 1)
 }
 
+// accountOf is the buyer's number. Each call that is made for the buyer has an account of its own.
+func accountOf(buyer uint64, callPath string) uint64 {
+	if callPath == "" {
+		return buyer
+	}
+	return hash(strconv.FormatUint(buyer, 10) + callPath)
+}
+
 func (l *Ledger) enter(b book, buyer, order string) {
-	number, err := strconv.ParseUint(buyer, 10, 64)
+	digits, _, _ := strings.Cut(buyer, "/")
+	number, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil {
 		l.Anonymous[b]++
 		return
 	}
 	var a Account
 	a.Books[b] = Entry{Count: 1, Order: hash(order)}
-	l.add(number, a)
+	l.add(accountOf(number, buyer[len(digits):]), a)
 }
 
 // attempt takes the books in which a confirmed order must be.
 func (l *Ledger) attempt(r load.Record, books ...book) {
-	a := Account{MayHaveRun: r.Transport != load.NoConnection && (!r.Problem || r.MayHaveRun)}
+	a := Account{MayHaveRun: r.CouldHaveRun()}
 	if r.Verdict == load.Correct {
 		for _, b := range books {
 			a.Books[b].Confirmed = hash(r.OrderID)
 		}
 	}
-	l.add(r.Buyer, a)
+	l.add(accountOf(r.Buyer, r.Path), a)
 }
 
 func (l *Ledger) add(buyer uint64, more Account) {
@@ -141,6 +150,10 @@ func (l *Ledger) Audit(seen *report.Observations) {
 
 // Attempt enters what a buyer was told.
 func (o *Office) Attempt(r load.Record) {
+	for _, call := range r.Calls {
+		call.Buyer = r.Buyer
+		o.Attempt(call)
+	}
 	var books []book
 	if o.extras.Has(Orders) {
 		books = append(books, orders)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,9 @@ type Examples map[scenario.Runtime]*Example
 // BuildExamples takes the folder of the Go checkout, and finds the others beside it.
 func BuildExamples(ctx context.Context, s *scenario.Scenario, dir string, tags ...string) (Examples, error) {
 	examples := Examples{}
+	if slices.ContainsFunc(s.Functions, func(f scenario.Function) bool { return len(f.Calls) > 0 && !f.Runtime.IsServer() }) {
+		tags = append(slices.Clip(tags), "calls")
+	}
 	builds, ctx := errgroup.WithContext(ctx)
 	for _, runtime := range s.Runtimes() {
 		e := new(Example)

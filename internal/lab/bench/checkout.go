@@ -39,11 +39,11 @@ func FindCheckout(hints ...string) (string, error) {
 func configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, r scenario.Release) manifest.Function {
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
-	fn.Concurrency, fn.Priority, fn.Calls = f.Concurrency, f.Priority, f.Calls
+	fn.Concurrency, fn.Priority, fn.Calls, fn.Private = f.Concurrency, f.Priority, f.Calls, !f.HasBuyers()
 	if fn.Runtime == manifest.RuntimeProcess && r.Version > 1 && !r.Warmed {
 		fn.WarmupRequests = int(longestWarmup / max(f.Service, time.Millisecond))
 	}
-	fn.Clone.RepeatSamples = fn.Runtime == manifest.RuntimeProcess && f.Payment > 0 // a sample charges nobody
+	fn.Clone.RepeatSamples = fn.Runtime == manifest.RuntimeProcess && (f.Payment > 0 || len(f.Calls) > 0) // a sample charges nobody
 	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)
 	fn.MaxBodyBytes = max(fn.MaxBodyBytes, int64(f.RequestKB+1)<<10)
 	// The warm-up's garbage needs room beside the heap.
@@ -58,6 +58,9 @@ func configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, 
 		"WRITES":         strconv.Itoa(f.Writes),
 		"DATA_SEED":      strconv.FormatUint(s.DataSeed(f.Name), 10),
 		"DATA_VERSION":   strconv.Itoa(r.Version),
+	}
+	for _, callee := range f.Calls {
+		fn.Env["CALLS"] = strings.TrimSpace(fn.Env["CALLS"] + " http://" + callee + ".forktree.internal/")
 	}
 	changes := s.Changes(f.Name)
 	for version := uint64(r.Version); ; version-- {

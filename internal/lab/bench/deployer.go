@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/lab/backoffice"
@@ -20,9 +22,6 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
 )
-
-// deploysAtOnce bounds the warm-ups that share a machine during set-up.
-const deploysAtOnce = 5
 
 // A Deployer makes all of a run's deploys, on one machine or on many. New data
 // comes by an ordinary deploy too, with other settings.
@@ -34,6 +33,8 @@ type Deployer struct {
 	Checker  *check.Checker
 	// Client prefers the scenario's node of that index.
 	Client func(node int) *client.Client
+	// AtOnce bounds the warm-ups during set-up, where they share a machine. With 0 there is no bound.
+	AtOnce int
 
 	releases map[int]*release // by the index of the event
 	running  sync.WaitGroup
@@ -67,20 +68,40 @@ type release struct {
 func (d *Deployer) SetUp(ctx context.Context) (publishers [][]string, err error) {
 	publishers, d.releases = make([][]string, len(d.Scenario.Functions)), map[int]*release{}
 	all, allCtx := errgroup.WithContext(ctx)
-	all.SetLimit(deploysAtOnce)
+	turns := semaphore.NewWeighted(int64(cmp.Or(d.AtOnce, math.MaxInt)))
+	deployed := make([]chan struct{}, len(d.Scenario.Functions))
+	for i := range deployed {
+		deployed[i] = make(chan struct{})
+	}
+	// A warm-up's samples make calls, so it waits for its callees' deploys.
+	inTurn := func(function int, warmUp func() error) error {
+		for _, callee := range d.Scenario.Callees(function) {
+			select {
+			case <-deployed[callee]:
+			case <-allCtx.Done():
+			}
+		}
+		if err := turns.Acquire(allCtx, 1); err != nil {
+			return err
+		}
+		defer turns.Release(1)
+		return warmUp()
+	}
 	for i, f := range d.Scenario.Functions {
-		all.Go(func() error {
+		first := func() error {
 			published, err := d.deploy(allCtx, scenario.Release{Event: scenario.Event{Function: f.Name}, Version: 1}, func() {})
 			if err != nil {
 				return fmt.Errorf("deploy %s: %w", f.Name, err)
 			}
 			publishers[i] = published.StoredOn
+			close(deployed[i])
 			return nil
-		})
+		}
+		all.Go(func() error { return inTurn(i, first) })
 		for _, r := range d.Scenario.Releases(f.Name) {
 			d.releases[r.Index] = &release{Release: r, cancel: func() {}, ended: make(chan struct{})}
 			if r.Warmed {
-				all.Go(func() error { return d.warmUp(allCtx, r) })
+				all.Go(func() error { return inTurn(i, func() error { return d.warmUp(allCtx, r) }) })
 			}
 		}
 	}

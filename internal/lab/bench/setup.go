@@ -173,6 +173,7 @@ func (r *run) deployAll(ctx context.Context) (err error) {
 	r.deployer = &Deployer{
 		Scenario: r.Scenario, Policy: r.Policy, Examples: r.examples, Office: r.office, Checker: r.judge.Checker,
 		Client: func(node int) *client.Client { return r.cluster.Client(r.cluster.Nodes[node].Name) },
+		AtOnce: max(5, host.ThisMachine().Cores/2),
 	}
 	r.undo = append(r.undo, r.deployer.Close)
 	for _, f := range r.Scenario.Functions {

@@ -16,7 +16,11 @@ const (
 	Broken   Outcome = "broken connection" // before a whole response
 	Silent   Outcome = "silence"           // until the client gave up
 	Garbled  Outcome = "something that is not HTTP"
+	Unseen   Outcome = "unseen" // a call that may have been made, by a request whose answer is lost
 )
+
+// CallersNode is the Node of a call between functions. It enters where its caller runs, which a client cannot tell.
+const CallersNode = "a caller's node"
 
 // Attempt is one request and what came back.
 type Attempt struct {
@@ -65,6 +69,10 @@ func newTraffic() *traffic {
 
 func (t *traffic) add(a Attempt) {
 	if a.Outcome == NotSent {
+		return
+	}
+	if a.Outcome == Unseen {
+		t.mayHaveRun[a.Function]++
 		return
 	}
 	if a.Outcome != Answered {

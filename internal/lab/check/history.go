@@ -77,7 +77,8 @@ type Fault struct {
 }
 
 func (f Fault) hit(node string, from, to time.Time) bool {
-	return slices.Contains(f.Nodes, node) && !f.Began.After(to) && (f.Ended.IsZero() || !f.Ended.Before(from))
+	mayBeOn := node == CallersNode || slices.Contains(f.Nodes, node)
+	return mayBeOn && !f.Began.After(to) && (f.Ended.IsZero() || !f.Ended.Before(from))
 }
 
 // ScaleOut is one explicit request, as its client saw it.

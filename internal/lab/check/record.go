@@ -10,6 +10,10 @@ import (
 // from start. Records may be replayed from their file after the load has ended.
 func (c *Checker) Record(start time.Time, r load.Record) {
 	c.Attempt(attemptOf(start, r))
+	for _, call := range r.Calls {
+		call.Node = CallersNode
+		c.Attempt(attemptOf(start, call))
+	}
 }
 
 func attemptOf(start time.Time, r load.Record) Attempt {
@@ -27,6 +31,8 @@ func attemptOf(start time.Time, r load.Record) Attempt {
 		a.Outcome = Broken
 	case load.TimedOut:
 		a.Outcome = Silent
+	case load.Unseen:
+		a.Outcome = Unseen
 	default:
 		a.Outcome = Garbled
 	}

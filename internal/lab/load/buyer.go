@@ -34,6 +34,8 @@ func (b *buyer) request() oracle.Request {
 type function struct {
 	scenario.Function
 	oracle  *oracle.Oracle
+	callees []*function
+	tree    []scenario.Call
 	retries []*buyer // refused buyers by due time; at most the rate times Retry.After
 }
 
@@ -44,6 +46,12 @@ func newFunctions(s *scenario.Scenario) (functions []*function, records []uint64
 			Changes: s.Changes(f.Name),
 		})
 		functions, records = append(functions, &function{Function: f, oracle: o}), append(records, o.Offers())
+	}
+	for i, f := range functions {
+		f.tree = s.CallTree(i)
+		for _, callee := range s.Callees(i) {
+			f.callees = append(f.callees, functions[callee])
+		}
 	}
 	return functions, records
 }
@@ -79,6 +87,7 @@ func (g *generator) newRecord(b *buyer, n *node) Record {
 func (g *generator) fail(b *buyer, n *node, how Transport, why string) {
 	r := g.newRecord(b, n)
 	r.Transport, r.Why = how, why
+	g.functions[b.Function].presumeCalls(&r)
 	g.score(b, &r)
 	g.recorder.add(&r)
 }
@@ -88,14 +97,26 @@ func (f *function) judge(b *buyer, resp *response, r *Record) {
 	r.Status, r.RepeatedHeader = resp.status, resp.repeatedHeader
 	r.RequestID, r.Instance, r.Snapshot = clip(resp.requestID), clip(resp.instance), clip(resp.snapshot)
 	_, r.RetryAfter = parseCount(resp.retryAfter, 10)
-	if resp.status == http.StatusOK {
-		answer, err := f.oracle.Check(b.request(), resp.body)
-		r.OrderID, r.MinVersion, r.MaxVersion = answer.OrderID, answer.MinVersion, answer.MaxVersion
-		if r.Verdict = Correct; err != nil {
-			r.Verdict, r.Why = Incorrect, err.Error()
-		}
-		return
+	switch {
+	case len(f.callees) > 0:
+		f.judgeCaller(b, resp, r)
+	case resp.status == http.StatusOK:
+		f.judgeAnswer(b, resp.body, r)
+	default:
+		f.judgeError(resp, r)
 	}
+}
+
+func (f *function) judgeAnswer(b *buyer, body []byte, r *Record) {
+	answer, err := f.oracle.Check(b.request(), body)
+	r.OrderID, r.MinVersion, r.MaxVersion = answer.OrderID, answer.MinVersion, answer.MaxVersion
+	r.Verdict = Correct
+	if err != nil {
+		r.Verdict, r.Why = Incorrect, err.Error()
+	}
+}
+
+func (f *function) judgeError(resp *response, r *Record) {
 	if readProblem(resp, r); !r.Problem {
 		r.Why = fmt.Sprintf("status %d with %.120q", resp.status, resp.body)
 		unpaid := f.Payment > 0 && resp.status == http.StatusBadGateway && bytes.HasPrefix(resp.body, []byte("the payment failed: "))
@@ -142,16 +163,23 @@ func (r *Record) Outcome() report.Outcome {
 // maxErrorKinds keeps a summary small whatever codes the nodes invent.
 const maxErrorKinds = 40
 
-func (g *generator) countError(r *Record) {
-	kind := r.Code
-	switch {
+// errorKind says why an attempt got no correct answer.
+func (r *Record) errorKind() string {
+	switch call := r.failedCall(); {
 	case r.Transport != Answered:
-		kind = r.Transport.String()
+		return r.Transport.String()
 	case r.Verdict == Incorrect:
-		kind = "wrong answer"
+		return "wrong answer"
+	case call != nil:
+		return call.errorKind() + " in a call of " + call.Function
 	case !r.Problem:
-		kind = "status " + strconv.Itoa(r.Status)
+		return "status " + strconv.Itoa(r.Status)
 	}
+	return r.Code
+}
+
+func (g *generator) countError(r *Record) {
+	kind := r.errorKind()
 	if len(g.summary.Errors) >= maxErrorKinds && g.summary.Errors[kind] == 0 {
 		kind = "other"
 	}
@@ -175,7 +203,11 @@ func (g *generator) score(b *buyer, r *Record) {
 	latency := r.Done - b.Due
 	g.summary.Tally.Add(b.Function, b.Site, b.Due, latency, outcome)
 	if outcome == report.Good {
-		g.summary.Tally.AddVersion(b.Function, b.Site, b.Due, latency, int(r.MinVersion))
+		var called []report.DataRead
+		for i, call := range r.Calls {
+			called = append(called, report.DataRead{Function: f.tree[i].Function, Version: int(call.MinVersion)})
+		}
+		g.summary.Tally.AddVersion(b.Function, b.Site, b.Due, latency, int(r.MinVersion), called...)
 	}
 	if g.progress.Waiting--; outcome == report.Good && latency <= g.job.Scenario.Deadline {
 		g.progress.Good++

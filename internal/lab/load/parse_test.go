@@ -5,7 +5,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-	"slices"
+	"reflect"
 	"testing"
 )
 
@@ -52,6 +52,7 @@ func FuzzParseResponse(f *testing.F) {
 }
 
 var someRecords = []Record{
+	{Function: "checkout", Calls: []Record{{Function: "pricing", Path: "/0", OrderID: "a"}, {Path: "/0/0", Transport: Unseen}}},
 	{
 		Buyer: 9, Attempt: 2, Due: 5, Sent: 6, Done: 7e9, Function: "f", Node: "n", Key: 1 << 63, Status: 200, ExtraBytes: 3,
 		RequestID: "r", Instance: "i", Snapshot: "s", RepeatedHeader: true, Verdict: Incorrect, Why: "w", OrderID: "o",
@@ -79,7 +80,7 @@ func decodeRecords(file []byte) (records []Record, err error) {
 
 func TestRecordFileKeepsEveryFieldAndShowsACut(t *testing.T) {
 	file := encodeRecords(someRecords)
-	if got, err := decodeRecords(file); err != nil || !slices.Equal(got, someRecords) {
+	if got, err := decodeRecords(file); err != nil || !reflect.DeepEqual(got, someRecords) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	for n := range len(file) {
@@ -93,7 +94,7 @@ func FuzzRecordFile(f *testing.F) {
 	f.Add(encodeRecords(someRecords))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		records, _ := decodeRecords(file)
-		if again, err := decodeRecords(encodeRecords(records)); err != nil || !slices.Equal(again, records) {
+		if again, err := decodeRecords(encodeRecords(records)); err != nil || !reflect.DeepEqual(again, records) {
 			t.Fatalf("%+v came back as %+v, %v", records, again, err)
 		}
 	})

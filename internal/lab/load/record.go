@@ -41,6 +41,16 @@ type Record struct {
 	// MinVersion and MaxVersion span the data versions that the answer's
 	// lookups read. They differ if the answer mixes two states.
 	MinVersion, MaxVersion uint64
+
+	// Calls has a record for each call that the attempt made or may have made, at all depths, in the order that they began.
+	// These have the attempt's times, no Node and no Calls.
+	Calls []Record
+	Path  string // of a call; see scenario.CallPath
+}
+
+// CouldHaveRun is false if the request was never sent, or the platform said that it did not run.
+func (r *Record) CouldHaveRun() bool {
+	return r.Transport != NoConnection && (!r.Problem || r.MayHaveRun)
 }
 
 // NotSent is the Sent of an attempt of which no byte was written.
@@ -55,20 +65,21 @@ const (
 	Broken                        // the connection ended before a whole response
 	Malformed                     // what came back was not an HTTP/1.1 response
 	TimedOut                      // nothing whole came within the generator's patience
+	Unseen                        // of a call: its caller did not say what became of it
 )
 
 func (t Transport) String() string {
-	if t > TimedOut {
+	if t > Unseen {
 		return "unknown"
 	}
-	return [...]string{"answered", "no connection", "broken", "malformed", "timed out"}[t]
+	return [...]string{"answered", "no connection", "broken", "malformed", "timed out", "unseen"}[t]
 }
 
 // A Verdict is the oracle's word on a response.
 type Verdict uint8
 
 const (
-	Unchecked Verdict = iota // there was no response, or it was the platform's error or a failed payment
+	Unchecked Verdict = iota // there was no response, or it was the platform's error or a failed payment or call
 	Correct
 	Incorrect // an instance's own error counts, since every request is valid
 )

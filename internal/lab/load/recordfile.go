@@ -13,9 +13,10 @@ import (
 
 // A record file is recordMagic, then records that each start with their
 // length, then a length of zero. Numbers are varints. Names, which repeat, are
-// numbered as they first appear and spelled out only then.
+// numbered as they first appear and spelled out only then. A record ends with
+// the number of its calls, and their records.
 const (
-	recordMagic    = "forktree records 1\n"
+	recordMagic    = "forktree records 2\n"
 	maxRecordBytes = 1 << 20
 )
 
@@ -35,20 +36,29 @@ func NewRecordWriter(w io.Writer) *RecordWriter {
 
 // Write appends a record. Close reports any error.
 func (w *RecordWriter) Write(r *Record) {
+	b := binary.AppendUvarint(w.appendRecord(w.buf[:0], r), uint64(len(r.Calls)))
+	for i := range r.Calls {
+		b = w.appendRecord(b, &r.Calls[i])
+	}
+	w.out.Write(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(len(b))))
+	w.out.Write(b)
+	w.buf = b
+}
+
+func (w *RecordWriter) appendRecord(b []byte, r *Record) []byte {
 	var flags uint64
 	for bit, set := range [...]bool{r.Problem, r.MayHaveRun, r.RetryAfter, r.RepeatedHeader} {
 		if set {
 			flags |= 1 << bit
 		}
 	}
-	b := w.buf[:0]
 	for _, n := range [...]uint64{
 		r.Buyer, uint64(r.Attempt), uint64(r.Due), uint64(r.Sent - r.Due), uint64(r.Done - r.Due), r.Key,
 		uint64(r.Transport), uint64(r.Status), uint64(r.ExtraBytes), flags, uint64(r.Verdict), r.MinVersion, r.MaxVersion,
 	} {
 		b = binary.AppendUvarint(b, n)
 	}
-	for _, name := range [...]string{r.Function, r.Node, r.Instance, r.Snapshot, r.Code} {
+	for _, name := range [...]string{r.Function, r.Node, r.Instance, r.Snapshot, r.Code, r.Path} {
 		number, known := w.names[name]
 		if !known {
 			number = uint64(len(w.names))
@@ -61,9 +71,7 @@ func (w *RecordWriter) Write(r *Record) {
 	for _, text := range [...]string{r.RequestID, r.OrderID, r.Why} {
 		b = appendText(b, text)
 	}
-	w.out.Write(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(len(b))))
-	w.out.Write(b)
-	w.buf = b
+	return b
 }
 
 func appendText(b []byte, text string) []byte {
@@ -122,6 +130,9 @@ func readRecords(file io.Reader, yield func(Record) bool) error {
 			return errors.Join(errUnfinished, err)
 		}
 		r := d.record()
+		for calls := d.number(); calls > 0 && !d.damaged; calls-- {
+			r.Calls = append(r.Calls, d.record())
+		}
 		if d.damaged || len(d.rest) > 0 {
 			return errDamaged
 		}
@@ -145,7 +156,7 @@ func (d *recordDecoder) record() (r Record) {
 	flags := d.number()
 	r.Problem, r.MayHaveRun, r.RetryAfter, r.RepeatedHeader = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	r.Verdict, r.MinVersion, r.MaxVersion = Verdict(d.number()), d.number(), d.number()
-	r.Function, r.Node, r.Instance, r.Snapshot, r.Code = d.name(), d.name(), d.name(), d.name(), d.name()
+	r.Function, r.Node, r.Instance, r.Snapshot, r.Code, r.Path = d.name(), d.name(), d.name(), d.name(), d.name(), d.name()
 	r.RequestID, r.OrderID, r.Why = d.text(), d.text(), d.text()
 	return r
 }

@@ -66,8 +66,8 @@ func (p Policy) Announced(s *scenario.Scenario, function int) int {
 // site relying on another.
 func (p Policy) peak(s *scenario.Scenario, function int) int {
 	f, total := s.Functions[function], 0
-	for _, share := range s.SiteShares(function) {
-		total += int(math.Ceil(demand.Staff(share * f.Traffic.PeakRate() * (f.Service + f.Payment).Seconds() / float64(f.Lanes()))))
+	for _, rate := range s.PeakRates(function) {
+		total += int(math.Ceil(demand.Staff(rate * s.OpenTime(function).Seconds() / float64(f.Lanes()))))
 	}
 	return min(f.Quota, max(total, f.Start.Instances))
 }

@@ -90,12 +90,24 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 		idle += bytes
 	}
 	r.IdleMB, r.IdleNodes = math.Round(ratio(float64(idle)/1e6, float64(len(o.IdleBytes)))), len(o.IdleBytes)
-	var all Counts
+	published := map[int]map[int]PublishObservation{}
 	for i, f := range s.Functions {
-		tally := t.Functions[i].withStaleAsLate(o.Functions[f.Name].Published)
-		r.Functions[f.Name] = buildFunction(s, f, tally, t.Slice, o.Functions[f.Name])
-		r.Functions[f.Name].Stale = sum(tally.Scored)[Late] - sum(t.Functions[i].Scored)[Late]
-		all.add(sum(tally.Scored))
+		published[i] = o.Functions[f.Name].Published
+	}
+	var all Counts
+	tallies := make([]*FunctionTally, len(s.Functions))
+	calls := make([]Counts, len(s.Functions)) // that buyers needed, by what became of the buyer
+	for i := range s.Functions {
+		tallies[i] = t.Functions[i].withStaleAsLate(published)
+		buyers := sum(tallies[i].Scored)
+		all.add(buyers)
+		for _, call := range s.CallTree(i) {
+			calls[call.Function].add(buyers)
+		}
+	}
+	for i, f := range s.Functions {
+		r.Functions[f.Name] = buildFunction(s, f, tallies[i], calls[i], t.Slice, o.Functions[f.Name])
+		r.Functions[f.Name].Stale = sum(tallies[i].Scored)[Late] - sum(t.Functions[i].Scored)[Late]
 	}
 	r.LostPct = all.LostPct()
 	return r
@@ -122,7 +134,7 @@ func invalidBecause(s *scenario.Scenario, o Observations, lag time.Duration) []s
 	return reasons
 }
 
-func buildFunction(s *scenario.Scenario, spec scenario.Function, tally *FunctionTally, slice time.Duration,
+func buildFunction(s *scenario.Scenario, spec scenario.Function, tally *FunctionTally, calls Counts, slice time.Duration,
 	o FunctionObservations) *Function {
 	total := sum(tally.Scored)
 	instanceSeconds, peak := instancesIn(o.Instances, s.Score)
@@ -135,9 +147,10 @@ func buildFunction(s *scenario.Scenario, spec scenario.Function, tally *Function
 		P999MS:               millis(tally.Latency.Quantile(0.999)),
 		CapacityS:            capacity(tally.Scored),
 		RecoveredS:           recovered(tally.Scored),
-		CostRatio:            ratio(instanceSeconds, float64(total[Good])*spec.Service.Seconds()),
+		CostRatio:            ratio(instanceSeconds, float64(total[Good]+calls[Good])*spec.Service.Seconds()),
 		PeakInstances:        peak,
-		ExecutionsPerRequest: ratio(float64(o.Executions), float64(total.Offered())),
+		ExecutionsPerRequest: ratio(float64(o.Executions), float64(total.Offered()+calls.Offered())),
+		Called:               calls.Offered(),
 		StagedImages:         o.StagedImages, Forks: o.Forks, Orphans: o.Orphans, Prediction: judgePredictions(o.Placements),
 		TreeDepth:  newForest(o.Tree).depth,
 		WrongInRun: sum(tally.Steps)[Wrong],

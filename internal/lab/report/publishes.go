@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -40,32 +41,50 @@ type VersionTally struct {
 
 // overdue is a group of answers, and where the tally has them.
 type overdue struct {
-	version, wanted    int // the latter is the newest whose event was over StaleAfter before
-	step, scored, site int // scored is -1 outside the window
+	reads              string // each oldRead that they rest on, as a line
+	step, scored, site int    // scored is -1 outside the window
+}
+
+// An oldRead is data that should have been replaced by the time that it was read.
+type oldRead struct {
+	DataRead
+	wanted int // the newest version whose event was over StaleAfter before
 }
 
 func (o overdue) MarshalText() ([]byte, error) {
-	return fmt.Append(nil, o.version, o.wanted, o.step, o.scored, o.site), nil
+	return append(fmt.Appendln(nil, o.step, o.scored, o.site), o.reads...), nil
 }
 
 func (o *overdue) UnmarshalText(text []byte) error {
-	_, err := fmt.Sscan(string(text), &o.version, &o.wanted, &o.step, &o.scored, &o.site)
+	_, o.reads, _ = strings.Cut(string(text), "\n")
+	_, err := fmt.Sscan(string(text), &o.step, &o.scored, &o.site)
 	return err
 }
 
-// AddVersion follows Add for a correct answer. A version of 0 is unknown.
-func (t *Tally) AddVersion(function, site int, due, latency time.Duration, version int) {
+// A DataRead is the version of a function's data that an answer rests on. A version of 0 is unknown.
+type DataRead struct{ Function, Version int }
+
+// AddVersion follows Add for a correct answer, with the data that it read and that its calls did.
+func (t *Tally) AddVersion(function, site int, due, latency time.Duration, version int, called ...DataRead) {
 	f := &t.Functions[function]
-	if f.Versions == nil || version == 0 {
+	if f.Versions == nil {
 		return
 	}
-	f.Versions.add(version, int((due+latency)/Step), 1)
-	longAgo, _ := slices.BinarySearch(f.Versions.EventsAt, due+latency-StaleAfter)
-	group := overdue{version: version, wanted: 1 + longAgo, step: f.stepOf(due), scored: -1, site: site}
+	group := overdue{step: f.stepOf(due), scored: -1, site: site}
 	if t.Score.Contains(due) {
 		group.scored = int((due - t.Score.From) / Step)
 	}
-	if group.version < group.wanted && latency <= t.Deadline {
+	for _, read := range append([]DataRead{{function, version}}, called...) {
+		versions := t.Functions[read.Function].Versions
+		if versions == nil || read.Version == 0 {
+			continue
+		}
+		versions.add(read.Version, int((due+latency)/Step), 1)
+		if longAgo, _ := slices.BinarySearch(versions.EventsAt, due+latency-StaleAfter); read.Version <= longAgo {
+			group.reads += fmt.Sprintln(read.Function, read.Version, 1+longAgo)
+		}
+	}
+	if group.reads != "" && latency <= t.Deadline {
 		f.Versions.Overdue[group]++
 	}
 }
@@ -94,15 +113,15 @@ func versionsFit(a, b FunctionTally) bool {
 		return a.Versions == b.Versions
 	}
 	for g := range b.Versions.Overdue {
-		if min(g.step, g.site, g.version) < 0 || g.step >= len(a.Steps) || g.scored >= len(a.Scored) || g.site >= len(a.Sites) {
+		if min(g.step, g.site) < 0 || g.step >= len(a.Steps) || g.scored >= len(a.Scored) || g.site >= len(a.Sites) {
 			return false
 		}
 	}
 	return slices.Equal(a.Versions.EventsAt, b.Versions.EventsAt)
 }
 
-// withStaleAsLate returns a copy in which answers from replaced data are late.
-func (f FunctionTally) withStaleAsLate(published map[int]PublishObservation) *FunctionTally {
+// withStaleAsLate returns a copy in which answers from replaced data are late. Publishes are by function, and then by version.
+func (f FunctionTally) withStaleAsLate(published map[int]map[int]PublishObservation) *FunctionTally {
 	if f.Versions == nil {
 		return &f
 	}
@@ -121,10 +140,14 @@ func (f FunctionTally) withStaleAsLate(published map[int]PublishObservation) *Fu
 	return &f
 }
 
-func (o overdue) replaced(published map[int]PublishObservation) bool {
-	for version := range published {
-		if o.version < version && version <= o.wanted {
-			return true
+func (o overdue) replaced(published map[int]map[int]PublishObservation) bool {
+	for line := range strings.Lines(o.reads) {
+		var read oldRead
+		fmt.Sscan(line, &read.Function, &read.Version, &read.wanted)
+		for version := range published[read.Function] {
+			if read.Version < version && version <= read.wanted {
+				return true
+			}
 		}
 	}
 	return false

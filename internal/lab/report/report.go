@@ -36,7 +36,7 @@ type Report struct {
 	Valid          bool     `json:"valid"`
 	InvalidBecause []string `json:"invalid_because"`
 
-	LostPct    float64    `json:"lost_pct"` // over all functions
+	LostPct    float64    `json:"lost_pct"` // over all functions' buyers
 	Hardware   string     `json:"hardware,omitempty"`
 	Sites      []int      `json:"sites"` // nodes in each
 	DurationS  float64    `json:"duration_s"`
@@ -68,6 +68,9 @@ type Function struct {
 	Wrong      int64 `json:"wrong"`
 	Unanswered int64 `json:"unanswered"`
 	Stale      int64 `json:"stale"` // those of Late that came in time, but from replaced data
+	// Called is the calls of it that other functions' buyers needed. They count in CostRatio and ExecutionsPerRequest, and
+	// are otherwise scored with those buyers.
+	Called int64 `json:"called,omitempty"`
 
 	LostPct            float64 `json:"lost_pct"`
 	WorstSecondLostPct float64 `json:"worst_second_lost_pct"`

@@ -99,7 +99,7 @@ type FunctionTally struct {
 	Latency         Histogram   `json:"latency"`
 	LatencyOverTime []Histogram `json:"latency_over_time"`
 
-	Versions *VersionTally `json:"versions,omitempty"` // nil if no event publishes the function
+	Versions *VersionTally `json:"versions,omitempty"` // nil if no event publishes the function, or one that it calls
 }
 
 // NewTally returns an empty tally for a run of s.
@@ -121,7 +121,11 @@ func NewTally(s *scenario.Scenario) *Tally {
 		versions := &VersionTally{Answers: map[int]map[int]int64{}, Overdue: map[overdue]int64{}}
 		for _, release := range s.Releases(f.Name) {
 			versions.EventsAt = append(versions.EventsAt, release.At)
-			t.Functions[i].Versions = versions
+		}
+		for _, e := range s.Events {
+			if e.Do == scenario.Publish && s.Runs(i, s.FunctionIndex(e.Function)) > 0 {
+				t.Functions[i].Versions = versions
+			}
 		}
 	}
 	return t

@@ -26,6 +26,7 @@ func (f *Function) figures() []figure {
 		{"failed", grouped(f.Failed)},
 		{"wrong", grouped(f.Wrong)},
 		{"unanswered", grouped(f.Unanswered)},
+		{"calls for others' buyers", grouped(f.Called)},
 		{"worst second", percent(f.WorstSecondLostPct)},
 		{"worst site", percent(f.WorstSiteLostPct)},
 		{"p50 / p99 / p99.9", fmt.Sprintf("%s / %s / %s ms", rounded(f.P50MS), rounded(f.P99MS), rounded(f.P999MS))},
@@ -59,7 +60,7 @@ func (f *Function) predictionText() string {
 }
 
 func (f *Function) costText() string {
-	if f.Good == 0 {
+	if f.Good == 0 && f.Called == 0 {
 		return "-"
 	}
 	return fmt.Sprintf("%.2f", f.CostRatio)
@@ -95,11 +96,11 @@ func (r *Report) fleetFigures() []figure {
 	}
 }
 
-// cpuText divides the scored window's CPU time by its correct answers.
+// cpuText divides the scored window's CPU time by its correct answers and its calls.
 func (r *Report) cpuText() string {
 	var answers float64
 	for _, f := range r.Functions {
-		answers += float64(f.Good + f.Late)
+		answers += float64(f.Good + f.Late + f.Called)
 	}
 	if answers == 0 || len(r.Host.CPUSeconds) == 0 {
 		return "-"
