@@ -150,6 +150,7 @@ func (c client) send(ctx context.Context, dst []byte, x roundTrip) (response []b
 	// answer alone says how the write went.
 	var writing sync.WaitGroup
 	var written int
+	sent := time.Now()
 	if x.large {
 		writing.Go(func() { _, _ = x.conn.Write(x.text) }) // a server that answers as it reads would otherwise stop both
 	} else {
@@ -171,7 +172,7 @@ func (c client) send(ctx context.Context, dst []byte, x roundTrip) (response []b
 		return nil, false, errHungUp
 	case err != nil && x.reused != nil && !framed.echoed:
 		c.kept.suspend()
-		if !from.begun && (written == 0 || errors.Is(err, io.ErrUnexpectedEOF) && x.reused.Refused(written)) {
+		if !from.begun && neverRead(x.reused, err, written, sent, x.deadline) {
 			return nil, false, errRefused
 		}
 		return nil, false, unanswered{err}

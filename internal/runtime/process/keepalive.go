@@ -1,8 +1,11 @@
 package process
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -21,7 +24,19 @@ type reusable interface {
 	connection
 	Quiet() bool
 	Refused(written int) bool
+	Watch()
+	LeftUnread(written int, at, deadline time.Time) bool
 	Acknowledge()
+}
+
+// neverRead takes the error that came in place of an answer, and reports whether the server is known to have read none of the request.
+func neverRead(conn reusable, err error, written int, at, deadline time.Time) bool {
+	ended := errors.Is(err, io.ErrUnexpectedEOF)
+	if written == 0 || ended && conn.Refused(written) {
+		return true
+	}
+	deadline = time.Now().Add(min(probeLimit, time.Until(deadline)))
+	return (ended || errors.Is(err, syscall.ECONNRESET)) && conn.LeftUnread(written, at, deadline)
 }
 
 type keptConn struct {
@@ -84,6 +99,7 @@ func (k *keepAlive) put(conn reusable, opened time.Time) {
 		conn.Close()
 		return
 	}
+	conn.Watch()
 	k.idle = append(k.idle, keptConn{conn, opened, now})
 	if !k.sweeping {
 		k.sweeping = true

@@ -134,9 +134,9 @@ type (
 	}
 	socketFacts struct {
 		unix.NlMsghdr
-		_, State, _, _    uint8
-		ID                socketID
-		_, _, _, _, Inode uint32
+		Family, State, _, _    uint8
+		ID                     socketID
+		_, Unread, _, _, Inode uint32
 	}
 )
 

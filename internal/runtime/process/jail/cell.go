@@ -36,6 +36,7 @@ type Cell struct {
 	handOver *os.File // the socket by which the warden gets its files
 	network  *os.File
 	sockets  sockets
+	closings closings
 	index    socketIndex
 	orders   *json.Encoder
 	replies  chan warden.Reply

@@ -3,6 +3,7 @@ package jail
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -63,7 +64,11 @@ func (s *sockets) close() {
 }
 
 // A Conn is a TCP connection into a cell.
-type Conn struct{ *os.File }
+type Conn struct {
+	*os.File
+	cell   *Cell
+	server netip.AddrPort
+}
 
 // CloseWrite shuts the sending half.
 func (c Conn) CloseWrite() error {
@@ -126,7 +131,7 @@ func (c *Cell) Dial(port int, deadline time.Time) (Conn, error) {
 			err = unix.Connect(fd, to)
 		}
 		if err == nil {
-			return Conn{os.NewFile(uintptr(fd), "the server's connection")}, nil
+			return Conn{os.NewFile(uintptr(fd), "the server's connection"), c, netip.AddrPortFrom(netip.AddrFrom4(to.Addr), uint16(port))}, nil
 		}
 		unix.Close(fd)
 		if err != unix.EALREADY {

@@ -5,7 +5,7 @@ const { ServerResponse } = require('http');
 
 const forktree = '169.254.7.1';
 const direct = Symbol('forktree'); // a socket's first response, or false if its peer is not forktree
-const { _storeHeader: storeHeader, _writeRaw: writeRaw, _flushOutput: flushOutput } = ServerResponse.prototype;
+const { _storeHeader: storeHeader, _writeRaw: writeRaw, _flushOutput: flushOutput, assignSocket } = ServerResponse.prototype;
 
 // Behind a proxy the id would vouch for the proxy's connection, which has answers of its own too.
 function isDirect(socket, response) {
@@ -44,6 +44,23 @@ const byResponse = (write) => function (data, encoding, callback, size) {
   }
 };
 
+// Frameworks end a request's socket when its handler fails after answering. By then it may be the next request's.
+const latest = Symbol('forktree');
+const withheld = new Set(['destroy', 'destroySoon', 'resetAndDestroy', 'end', 'write']);
+function ignored() { return this; }
+const spent = {
+  get(socket, name) {
+    const value = socket[name];
+    if (typeof value !== 'function' || name === 'constructor') return value;
+    return withheld.has(name) ? ignored : value.bind(socket);
+  },
+};
+function takeFromEarlierRequest(socket, request) {
+  const earlier = socket[latest];
+  socket[latest] = request;
+  if (earlier && socket[direct]) earlier.socket = new Proxy(socket, spent);
+}
+
 // What a server starts may not be allowed to read this file.
 let inherited = true;
 function leaveChildrenAlone() {
@@ -59,6 +76,10 @@ function setTimeoutUnlessIdle(millis, callback) {
 
 if (storeHeader && writeRaw && flushOutput && !process.versions.bun && !process.versions.deno) {
   Object.assign(ServerResponse.prototype, { _writeRaw: byResponse(writeRaw), _flushOutput: byResponse(flushOutput) });
+  ServerResponse.prototype.assignSocket = function (socket) {
+    takeFromEarlierRequest(socket, this.req);
+    return assignSocket.call(this, socket);
+  };
   ServerResponse.prototype._storeHeader = function (firstLine, headers) {
     const fields = this.req && this.req.rawHeaders;
     const socket = Array.isArray(fields) && (this.socket || this.req.socket);
