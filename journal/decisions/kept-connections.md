@@ -31,9 +31,22 @@ with Jetty, and to 4 of 2,211 with Node.js. Since c4b2a370 it goes to none of 6,
 
 ## A server that closes an idle connection
 
-A reset does not show whether the request was read, so the race is avoided and not repaired. A connection is kept for 100 ms of idleness, far below any server's limit,
-and a lane that rests longer spends under 1% on connecting. It is looked at before use. A request is sent again only if the server's FIN acknowledged none of it, and it then caused a reset.
+A connection is kept for 100 ms of idleness, far below any server's limit,
+and a lane that rests longer spends under 1% on connecting. It is looked at before use. A request is sent again only if the server is known to have read none of it.
 A server that spoils a kept connection gets none for 250 ms, doubling up to a minute.
+
+At first that meant a FIN which acknowledged none of the request. We took the rest of the race to be too narrow to matter, and were wrong: a Node.js handler that
+destroys its socket after answering cost the next buyer a 502 in the conformance suite, and a Tomcat servlet that throws after answering did so every time.
+
+| To learn that a request which arrived was not read | |
+|---|---|
+| Take a reset for it | a server that has read a request can abort too, and Java sends a FIN first |
+| The network's `TCPAbortOnClose` counter | is for all connections, and counts a request that was half read |
+| Agents that write a last word as they close | one patch for each server, and none for a server that returns ids itself |
+| `sock_diag`'s message as a socket is destroyed | chosen. It gives the exact bytes left unread, about 0.1 ms after the close, for any server |
+
+Tomcat shuts its sending half at once, and closes up to a second later, so its next buyer is late but answered. Node.js may already have begun the next request when
+Express destroys `req.socket` for a late error. So the agent gives an answered request a socket that cannot be ended or written to.
 
 Node.js runs timers before it reads. After a long computation its idle timer closed a connection on which a request was waiting, so the agent leaves that timer out.
 

@@ -35,7 +35,6 @@ func neverRead(conn reusable, err error, written int, at, deadline time.Time) bo
 	if written == 0 || ended && conn.Refused(written) {
 		return true
 	}
-	deadline = time.Now().Add(min(probeLimit, time.Until(deadline)))
 	return (ended || errors.Is(err, syscall.ECONNRESET)) && conn.LeftUnread(written, at, deadline)
 }
 

@@ -14,6 +14,13 @@ import (
 // destroyGroups are SKNLGRP_INET_TCP_DESTROY and SKNLGRP_INET6_TCP_DESTROY, in which the kernel describes each socket as it ends.
 const destroyGroups = 1<<0 | 1<<2
 
+const (
+	// closeLimit is for a Java server, which shuts a socket's sending half at once, and closes it when its selector next wakes.
+	closeLimit = 2 * time.Second
+	// wordLimit is the wait for the kernel's description. That of a socket which was read and then aborted lacks the port.
+	wordLimit = 500 * time.Millisecond
+)
+
 // A closing is a connection from Peer that the server has closed.
 type closing struct {
 	port, unread int
@@ -37,13 +44,13 @@ func (c Conn) Watch() {
 }
 
 // LeftUnread takes a connection that the server ended, and reports whether it closed it without having read any of the last bytes,
-// which were written at the given time. Neither a FIN nor a reset tells. The kernel's word is awaited until the deadline.
+// which were written at the given time. Neither a FIN nor a reset tells.
 func (c Conn) LeftUnread(written int, at, deadline time.Time) bool {
 	if c.cell == nil {
 		return false
 	}
-	port := c.port()
-	for time.Now().Before(deadline) {
+	port, began := c.port(), time.Now()
+	for seen := began; time.Since(seen) < wordLimit && time.Since(began) < closeLimit && time.Now().Before(deadline); {
 		if unread, found := c.cell.closings.find(port, at); found {
 			return unread == written
 		}
@@ -51,6 +58,9 @@ func (c Conn) LeftUnread(written int, at, deadline time.Time) bool {
 		facts, err := c.cell.sockets.facts(c.cell, c.server, netip.AddrPortFrom(Peer, uint16(port)))
 		if err != ErrDropped && (err != nil || int(facts.Unread) != written) {
 			return false
+		}
+		if err == nil {
+			seen = time.Now()
 		}
 		time.Sleep(time.Millisecond)
 	}
