@@ -11,10 +11,11 @@ import (
 // maxSilence is how long a client keeps sending to a node that says nothing.
 const maxSilence = 100 * time.Millisecond
 
-// A buyer is one arrival, from when it is due until it is scored.
+// A buyer is one arrival, from when it is due until it is scored, or one call between functions.
 type buyer struct {
 	scenario.Arrival
 	visit    visit // at the node where the present attempt entered
+	caller   *lane // nil unless it is a call
 	sentAt   time.Duration
 	overhead time.Duration // CPU time on its way, and waits for a core
 	place    int           // in its node's clients
@@ -113,9 +114,7 @@ func (w *world) attemptEnded(b *buyer, r result) {
 	} else if r.refusal() {
 		outcome = report.Refused
 		f.refused++
-		if b.runs > 0 {
-			w.broke(&w.seen.Promises.OneResponse, "a request was refused although it had run")
-		}
+		w.checkRefusal(b)
 		if retry := f.Traffic.Retry; b.attempts <= retry.Max && w.now+retry.After < w.zero+w.Scenario.Duration() {
 			w.after(retry.After, func() { w.sendAttempt(b) })
 			return

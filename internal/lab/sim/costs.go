@@ -43,7 +43,7 @@ type Costs struct {
 	GatewayCPU   time.Duration `yaml:"gateway_cpu"`   // HTTP, at the node where it enters
 	ForwardCPU   time.Duration `yaml:"forward_cpu"`   // at each end of a hop between nodes
 	InstanceCPU  time.Duration `yaml:"instance_cpu"`  // the hand-over and the function's own work
-	CallCPU      time.Duration `yaml:"call_cpu"`      // a payment, in the instance and its node
+	CallCPU      time.Duration `yaml:"call_cpu"`      // a payment or a call to a function, in the instance and its node
 	GeneratorCPU time.Duration `yaml:"generator_cpu"` // counts only with SharedCores
 	// A new clone maps and copies pages. Its first run takes FirstRunCPU more,
 	// and its nth that divided by the root of n.

@@ -15,9 +15,10 @@ import (
 // A function is one of the scenario's, across the whole fleet.
 type function struct {
 	scenario.Function
-	world *world
-	index int
-	costs Costs // of its runtime
+	world   *world
+	index   int
+	costs   Costs // of its runtime
+	callees []int // the indexes of Calls
 
 	// What the ledger holds.
 	published *snapshot
@@ -77,7 +78,7 @@ func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 	f.published, f.record = s, &plan.Function{
 		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes),
 		FileBytes: int64(s.wireBytes),
-		Quota:     f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle,
+		Quota:     f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle, Priority: f.Priority, Calls: f.Calls,
 	}
 	announced := f.world.Policy.Announced(f.world.Scenario, slices.Index(f.world.functions, f))
 	f.record.Min, f.record.Staged = announced, announced

@@ -25,12 +25,15 @@ const (
 	instanceFailed
 	nodeLost
 	timedOut
-	entryLost // the client's own connection broke, or could not be made
-	late      // answered, as only the client can tell
+	callFailed // the function answered with an error, since one that it called did not answer
+	entryLost  // the client's own connection broke, or could not be made
+	late       // answered, as only the client can tell
 	results
 )
 
-var resultNames = [results]string{"good", "no_route", "queued_out", "bounced", "instance_failed", "node_lost", "timed_out", "entry_lost", "late"}
+var resultNames = [results]string{
+	"good", "no_route", "queued_out", "bounced", "instance_failed", "node_lost", "timed_out", "call_failed", "entry_lost", "late",
+}
 
 func (r result) refusal() bool { return r > answered && r < instanceFailed }
 
@@ -189,7 +192,9 @@ func (v *visit) end(r result) {
 		return
 	}
 	v.ended, v.worst = true, r
-	if v.origin == route.Client {
+	if caller := v.buyer.caller; v.origin == route.Client && caller != nil {
+		caller.callEnded(v.buyer, r)
+	} else if v.origin == route.Client {
 		d.clients.remove(v.buyer)
 		d.attemptEnded(v.buyer, r)
 	} else if v.quote = d.wait(); !v.from.closed {

@@ -48,6 +48,8 @@ type lane struct {
 	touching   *spot         // the one that it is waiting for
 	faultEnds  time.Duration // when the lazy link will have brought that, if it has been asked
 	finishing  bool
+	calls      int // made so far, to other functions
+	outcome    result
 }
 
 func (d *deployment) fork() {
@@ -145,7 +147,9 @@ func (l *lane) run() {
 		return
 	}
 	if l.finishing {
-		l.finish()
+		if !l.callNext() {
+			l.finish()
+		}
 		return
 	}
 	if l.job != nil && d.now >= l.began+functionTimeout { // its pages do not come
@@ -200,16 +204,21 @@ func (l *lane) serviceTime() time.Duration {
 		took = d.fn.ServiceTime(d.random.NormFloat64())
 	}
 	if d.fn.Payment > 0 && l.job != nil {
-		call := d.fn.costs.CallCPU
-		took += d.fn.PaymentTime(d.random.NormFloat64()) + d.hardware.slowed(call) + d.compute(d.machine, call, instanceWakes)
+		took += d.fn.PaymentTime(d.random.NormFloat64()) + l.outboundTime()
 	}
 	return took
 }
 
+// outboundTime charges an HTTP call that the instance makes to its node's cores.
+func (l *lane) outboundTime() time.Duration {
+	d, work := l.pool, l.pool.fn.costs.CallCPU
+	return d.hardware.slowed(work) + d.compute(d.machine, work, instanceWakes)
+}
+
 func (l *lane) finish() {
-	d, v := l.pool, l.job
+	d, v, outcome := l.pool, l.job, l.outcome
 	took := d.now - l.began
-	l.finishing, l.job, l.inUse = false, nil, false
+	l.finishing, l.job, l.inUse, l.calls, l.outcome = false, nil, false, 0, answered
 	l.busy--
 	if l.image.lost {
 		d.broke(&d.seen.Promises.OneSnapshot, "%s answered from an image that was lost", l.id)
@@ -224,7 +233,7 @@ func (l *lane) finish() {
 			l.image.learn()
 		}
 		d.release(l.instance)
-		v.end(answered)
+		v.end(outcome)
 		return
 	}
 	if l.beganWhole {

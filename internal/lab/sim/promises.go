@@ -23,6 +23,12 @@ func (w *world) broke(count *int, format string, args ...any) {
 	}
 }
 
+func (w *world) checkRefusal(b *buyer) {
+	if b.runs > 0 {
+		w.broke(&w.seen.Promises.OneResponse, "a request was refused although it had run")
+	}
+}
+
 func (w *world) admitInstance(f *function) {
 	if f.countInstances(w.now-w.zero, 1); f.live > f.Quota {
 		w.broke(&w.seen.Promises.Quota, "%s has %d instances, and a quota of %d", f.Name, f.live, f.Quota)

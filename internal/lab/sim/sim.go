@@ -205,6 +205,9 @@ func (w *world) deployAll() (publishers [][]string) {
 	for i, at := range w.Scenario.Fleet.SpreadNodes(len(w.Scenario.Functions)) {
 		f := &function{Function: w.Scenario.Functions[i], world: w, index: i, parcels: make([][]quota.Parcel, len(w.machines))}
 		f.costs = w.Costs.For(f.Runtime)
+		for _, name := range f.Calls {
+			f.callees = append(f.callees, w.Scenario.FunctionIndex(name))
+		}
 		for range (w.Scenario.Duration() + report.Step - 1) / report.Step {
 			f.steps = append(f.steps, make([]siteStep, len(w.sites)))
 		}

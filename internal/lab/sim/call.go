@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan/route"
+)
+
+// callNext makes the request's next call to another function, and reports whether it had one left.
+// The call enters at the caller's node with the caller's remaining time, and the caller holds its lane until it ends.
+func (l *lane) callNext() bool {
+	n, callees := l.pool.node, l.pool.fn.callees
+	if l.job == nil || l.outcome != answered || l.calls == len(callees) {
+		return false
+	}
+	d := n.deployments[callees[l.calls]]
+	l.calls++
+	call := n.spareBuyers.take()
+	*call = buyer{Arrival: scenario.Arrival{Function: d.fn.index, Site: n.site.index, Due: n.now - n.zero}, caller: l, sentAt: n.now}
+	call.overhead = n.Costs.GatewayCPU + n.compute(n.machine, n.Costs.GatewayCPU, messageWakes) + l.outboundTime()
+	call.visit = visit{buyer: call, here: d, origin: route.Client, worst: noRoute, due: l.job.due}
+	d.fn.step(n.site).offered++
+	d.count(&d.entered)
+	call.visit.serve()
+	return true
+}
+
+// callEnded lets the caller go on. A call that was not answered fails the caller's request.
+func (l *lane) callEnded(call *buyer, r result) {
+	n := l.pool.node
+	f := n.functions[call.Function]
+	f.requestTime += n.now - call.sentAt
+	f.stepAt(call.Due, call.Site).results[r]++
+	if r.refusal() {
+		f.refused++
+		n.checkRefusal(call)
+	}
+	if r != answered {
+		l.outcome = callFailed
+	}
+	n.schedule(n.now+call.overhead, n, l)
+	if r == answered || r.refusal() { // after a failure some node may still be working on it
+		n.spareBuyers = append(n.spareBuyers, call)
+	}
+}
