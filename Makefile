@@ -8,13 +8,18 @@ SCENARIO ?= scenarios/onsale-16.yaml
 TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
 TEST_FLAGS ?=
 
-.PHONY: build test test-long lint lint-new demo bench generate generate-agents clean
+.PHONY: build dist test test-long lint lint-new demo bench generate generate-agents clean
 
 build:
 	go build -o bin/ ./cmd/...
 
+dist:
+	go build -trimpath -o bin/ ./cmd/forktree
+	rm -rf dist
+	deploy/package/build.sh bin/forktree dist
+
 # The packages that run many clusters or servers, which take most of the time.
-LONG := /test/(bots|conformance|e2e|faults|images|netns|ops|process|servers|starts)$$|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
+LONG := /test/(bots|conformance|e2e|faults|images|install|netns|ops|process|servers|starts)$$|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
 # Of those, these count the buyers that an attack costs and the bytes that a copy takes. Both
 # depend on the nodes having processors, so they run when the others have ended.
 APART := /test/(bots|netns)$$
@@ -55,4 +60,4 @@ generate-agents:
 	internal/runtime/process/reseed/agents/build.sh
 
 clean:
-	rm -rf bin out
+	rm -rf bin dist out

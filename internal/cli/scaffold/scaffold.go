@@ -1,4 +1,4 @@
-// Package scaffold writes a new function's project. The project carries its own
+// Package scaffold writes a new function's project. One in Go carries its own
 // copy of the SDK, so it builds anywhere, with no network. Only sdk/postgres needs more.
 package scaffold
 
@@ -27,11 +27,14 @@ const (
 
 // The suffix keeps the go command from taking these for the repository's own.
 //
-//go:embed template/*.txt
+//go:embed template/*/*.txt
 var templates embed.FS
 
-// Create writes a project into dir, which must be empty or not exist.
-func Create(dir, name string) error {
+// Languages are those that a project can be in. All but the first make servers.
+var Languages = []string{"go", "node", "python", "java"}
+
+// Create writes a project in one of Languages into dir, which must be empty or not exist.
+func Create(dir, name, language string) error {
 	if err := manifest.New(name).Validate(); err != nil {
 		return err
 	}
@@ -40,12 +43,17 @@ func Create(dir, name string) error {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	files, err := sdkFiles()
-	if err != nil {
-		return err
+	files := map[string][]byte{"forktree.schema.json": manifest.Schema}
+	if language == Languages[0] {
+		var err error
+		if files, err = sdkFiles(); err != nil {
+			return err
+		}
 	}
-	err = eachFile(templates, func(file string, text []byte) {
-		files[strings.TrimSuffix(path.Base(file), ".txt")] = []byte(strings.ReplaceAll(string(text), "{{name}}", name))
+	err := eachFile(templates, func(file string, text []byte) {
+		if own, ok := strings.CutPrefix(file, "template/"+language+"/"); ok {
+			files[strings.TrimSuffix(own, ".txt")] = []byte(strings.ReplaceAll(string(text), "{{name}}", name))
+		}
 	})
 	if err != nil {
 		return err

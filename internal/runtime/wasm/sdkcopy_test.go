@@ -12,7 +12,7 @@ import (
 
 func TestProjectIsBuiltWithThisSDKWhateverItsCopy(t *testing.T) {
 	dir := t.TempDir()
-	must(scaffold.Create(dir, "hello"))
+	must(scaffold.Create(dir, "hello", "go"))
 	sdk := filepath.Join(dir, scaffold.SDKDir, "sdk")
 	must(os.Remove(filepath.Join(sdk, "timers_wasip1.go")))
 	for _, name := range []string{"sdk.go", "former_wasip1.go"} {
