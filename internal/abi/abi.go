@@ -22,13 +22,21 @@ const ClientAddrHeader = "Forktree-Client-Addr"
 // UncompressedHeader is on the answer to an outbound call if the node has decompressed it.
 const UncompressedHeader = "Forktree-Uncompressed"
 
-// EventStream is the media type of server-sent events. Such an answer need never end,
-// so a runtime passes on only its header, and the gateway makes an error of it.
+// EventStream is the media type of server-sent events. Such an answer need never end.
 const EventStream = "text/event-stream"
 
 // IsEventStream reports whether a Content-Type is EventStream.
 func IsEventStream(contentType string) bool {
 	return len(contentType) >= len(EventStream) && strings.EqualFold(contentType[:len(EventStream)], EventStream)
+}
+
+// GRPC is the media type of gRPC's messages.
+const GRPC = "application/grpc"
+
+// IsGRPC reports whether a Content-Type is GRPC, in any encoding.
+func IsGRPC(contentType string) bool {
+	rest, found := strings.CutPrefix(contentType, GRPC)
+	return found && (rest == "" || rest[0] == '+' || rest[0] == ';')
 }
 
 // MaxFields bounds the header fields of one message.

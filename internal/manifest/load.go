@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -182,7 +183,7 @@ func settingsOf(f *Function) settings {
 }
 
 func requestSettings(r *Request) settings {
-	return settings{"method": upperCase{&r.Method}, "path": &r.Path, "header": &r.Header, "body": &r.Body}
+	return settings{"method": upperCase{&r.Method}, "path": &r.Path, "header": &r.Header, "body": &r.Body, "body_base64": &r.Binary}
 }
 
 // keyLines remembers the line of each key seen, such as "sample.path".
@@ -243,6 +244,13 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 		err := lines.decode(key, node, target.text)
 		*target.text = strings.ToUpper(*target.text)
 		return err
+	case *[]byte:
+		var err error
+		*target, err = base64.StdEncoding.DecodeString(node.Value)
+		return expect(err == nil && node.Kind == yaml.ScalarNode, "in base64, such as CAc=")
+	case **int:
+		*target = new(int)
+		return lines.decode(key, node, *target)
 	case *int:
 		if number, err := strconv.Atoi(node.Value); err == nil && node.Kind == yaml.ScalarNode { // in quotes too, and never octal
 			*target = number

@@ -108,6 +108,7 @@ type Request struct {
 	Path   string      `json:"path"`
 	Header http.Header `json:"header,omitempty"`
 	Body   string      `json:"body,omitempty"`
+	Binary []byte      `json:"binary,omitempty"` // follows Body, which can hold only text
 }
 
 var defaultSample = Request{Method: http.MethodGet, Path: "/"}
@@ -177,7 +178,7 @@ func (f Function) SampleRequest() []byte { return f.encode(f.Sample) }
 func (f Function) encode(sample Request) []byte {
 	header := http.Header{abi.SampleHeader: {"1"}}
 	maps.Copy(header, sample.Header)
-	return abi.AppendRequest(nil, sample.Method, sample.Path, f.ProbeHost(), header, []byte(sample.Body))
+	return f.ownRequest(sample.Method, sample.Path, header, append([]byte(sample.Body), sample.Binary...))
 }
 
 // ProbeHost is the Host of a node's own requests. A server may refuse names that it
@@ -270,7 +271,7 @@ func (f Function) Validate() error {
 		require(methodPattern.MatchString(r.Method), key+".method", "%q is not a method such as GET or POST", r.Method)
 		_, err := url.ParseRequestURI(r.Path)
 		require(err == nil && strings.HasPrefix(r.Path, "/"), key+".path", "%q is not a path that starts with /", r.Path)
-		require(int64(len(r.Body)) <= f.MaxBodyBytes, key+".body", "is longer than max_body_kb allows")
+		require(int64(len(r.Body)+len(r.Binary)) <= f.MaxBodyBytes, key+".body", "is longer than max_body_kb allows")
 	}
 	validateSample("sample", f.Sample)
 	for i, sample := range f.Samples {

@@ -111,6 +111,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(len(f.Command) == 0, "command", advice)
 		require(f.Port == 0, "port", advice)
 		require(f.Protocol == "", "protocol", advice)
+		require(f.Streams == nil, "streams", advice)
 		require(f.Ready == "", "ready", advice)
 		require(f.AfterClone == "", "after_clone", advice)
 		require(f.BeforeCheckpoint == "", "before_checkpoint", advice)

@@ -5,6 +5,7 @@ package runtime
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -68,7 +69,7 @@ type Instance interface {
 	// Invoke runs a request in package abi's format and appends the response
 	// to dst. ctx ends when the client hangs up: the function is told, and Invoke
 	// still waits until the instance is free for another request. It gives up
-	// after the function's timeout. After any error but ErrBadResponse or an Overdue the
+	// after the function's timeout. After any error but an Overdue or one that CostsOneRequest the
 	// instance must not be given another request, and is to be stopped.
 	Invoke(ctx context.Context, dst, request []byte) ([]byte, error)
 
@@ -102,8 +103,18 @@ type Streamer interface {
 	Exchange(ctx context.Context, dst []byte, request exchange.Request) (exchange.Answer, error)
 }
 
-// ErrIdle ends a stream, and says nothing against its instance.
-var ErrIdle = errors.New("nothing was sent either way for the function's idle_timeout")
+// A HandledBody is an answer's Body that knows when its handler has returned.
+type HandledBody interface {
+	// Over is as in Overdue, once the body has been closed.
+	Over() <-chan struct{}
+}
+
+// A Prober is a Streamer whose open streams may leave it free for requests.
+type Prober interface {
+	// Probe asks whether the instance is ready, whatever its lanes hold. It reports whether any answer came by the deadline.
+	// threads is how many it has that a stream could occupy.
+	Probe(deadline time.Time) (threads int, answered bool)
+}
 
 // A Caller is an Instance for whose open calls the node holds memory.
 type Caller interface {
@@ -159,3 +170,15 @@ var (
 	// ErrBadResponse costs one request: the instance has shown that it still serves.
 	ErrBadResponse = errors.New("the function gave no response that can be passed on")
 )
+
+var (
+	// ErrCancelled is an ErrTimeout from an instance that was told to drop the request, and has shown that it still serves.
+	ErrCancelled = fmt.Errorf("%w, and the request was cancelled", ErrTimeout)
+	// ErrIdle is an ErrTimeout that says nothing against the instance.
+	ErrIdle = fmt.Errorf("%w: nothing was sent either way for its idle_timeout", ErrTimeout)
+)
+
+// CostsOneRequest reports whether an instance may go on serving after an error.
+func CostsOneRequest(err error) bool {
+	return errors.Is(err, ErrBadResponse) || errors.Is(err, ErrCancelled) || errors.Is(err, ErrIdle) || errors.Is(err, exchange.ErrClosed)
+}

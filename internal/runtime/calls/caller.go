@@ -78,11 +78,14 @@ func (c *Caller) Expect(ctx context.Context, encoded []byte) *Request {
 	return r
 }
 
-// StopClock is for a request whose timeout does not run from its beginning, as during an upload. It comes before Begin.
+// StopClock is for a request whose timeout does not run from its beginning, as during an upload or a stream.
 func (r *Request) StopClock() {
-	if r != nil {
-		r.untimed = true
+	if r == nil {
+		return
 	}
+	r.caller.mu.Lock()
+	defer r.caller.mu.Unlock()
+	r.untimed = true
 }
 
 // Begin says that the function may see the request from now on, and that its timeout runs.

@@ -15,7 +15,7 @@ import (
 )
 
 // WholeBytes is the most of a body that anybody waits for in order to pass a message on whole.
-const WholeBytes = 64 << 10
+const WholeBytes = 1 << 20
 
 // PieceBytes bounds what one call of Next returns.
 const PieceBytes = 64 << 10

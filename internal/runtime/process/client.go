@@ -1,14 +1,12 @@
 package process
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/sys/hop"
 )
@@ -59,12 +58,15 @@ var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", unl
 //
 // No server may run a request that a body hides, so such a body always gets a connection of its own, and says
 // "Connection: close". The others do not, since on that some servers stop sending chunks, and an
-// answer that is cut short then looks whole.
+// answer that is cut short then looks whole. A body that follows its head may hide anything.
 type client struct {
-	dial         func(deadline time.Time) (connection, error)
-	kept         *keepAlive // nil if requests have no id
-	maxBodyBytes int64
-	hangUps      *hangUps // nil if the server is told of none
+	dial          func(deadline time.Time) (connection, error)
+	kept          *keepAlive    // nil if requests have no id
+	maxBodyBytes  int64         // of an answer to do
+	timeout, idle time.Duration // the function's
+	h2c           bool          // it speaks HTTP/2 instead
+	lanes         int
+	hangUps       *hangUps // nil if the server is told of none
 	// readsOneRequest, unless nil, reports whether the server cannot take a body for a request.
 	readsOneRequest func() bool
 }
@@ -73,43 +75,74 @@ type connection interface {
 	io.ReadWriteCloser
 	CloseWrite() error
 	SetDeadline(time.Time) error
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
 }
 
 // unanswered is why a request that was sent got no response that can be passed on.
 // It does not tell whether the server lives.
 type unanswered struct{ error }
 
-// do takes and returns messages in package abi's format. Its error is unanswered, or
-// one of package runtime's. unframed is a body of no stated length, which the
-// connection's end ended. The death of the server ends one in just the same way.
-//
-// When ctx ends the server reads the end of the connection, if hangUps allows. do then waits
-// for its next sign of life, because until then it is still at work on the request.
+// terms are what the sender of a request asks of it.
+type terms struct {
+	deadline time.Time // of the answer's head; zero is none
+	whole    bool      // the answer must be, and by the deadline
+}
+
+// A reply is an answer, and how it ends.
+type reply struct {
+	exchange.Answer
+	// unframed is a body of no stated length, which the connection's end ends. The death of the server ends one in just the same way.
+	unframed bool
+}
+
+func unwritable(dst []byte) reply {
+	const text = "the request cannot be written in the server's protocol\n"
+	return reply{Answer: exchange.Answer{Head: abi.AppendResponse(dst, http.StatusBadRequest, nil, []byte(text))}}
+}
+
+// do is exchange for whole messages.
 func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time) (response []byte, unframed bool, err error) {
-	asked, err := abi.ParseRequest(request)
-	if err != nil || !fitsOnLines(asked) {
-		return abi.AppendResponse(dst, http.StatusBadRequest, nil, []byte("the request cannot be written as HTTP/1.1\n")), false, nil
+	got, err := c.exchange(ctx, dst, exchange.Request{Head: request}, terms{deadline: deadline, whole: true})
+	return got.Head, got.unframed, err
+}
+
+// exchange's error is unanswered, or one of package runtime's.
+//
+// When ctx ends the server reads the end of the connection, if hangUps allows. exchange then waits
+// for its next sign of life, because until then it is still at work on the request.
+func (c client) exchange(ctx context.Context, dst []byte, request exchange.Request, t terms) (reply, error) {
+	if c.h2c {
+		return c.exchangeH2C(ctx, dst, request, t)
 	}
-	hides := mayHideRequest(asked.Body)
-	x := roundTrip{method: asked.Method, deadline: deadline, open: endsOpen(asked.Body), large: len(asked.Body) > smallBody}
+	asked, err := abi.ParseRequest(request.Head)
+	if err != nil || !fitsOnLines(asked) || strings.ContainsAny(request.Upgrade, "\r\n") {
+		return unwritable(dst), nil
+	}
+	if request.Upgrade != "" && len(asked.Body) > 0 { // the server could take that body for the new protocol's
+		request = exchange.Request{Head: request.Head}
+	}
+	x := roundTrip{Request: request, terms: t, method: asked.Method, inHead: len(asked.Body)}
+	hides := x.uploads() || mayHideRequest(asked.Body)
+	x.open = !hides && endsOpen(asked.Body)
 	x.last = hides && (c.readsOneRequest == nil || !c.readsOneRequest())
-	if c.kept != nil && !hides && !x.open && !x.large && asked.Method != http.MethodConnect {
+	if c.kept != nil && !hides && !x.open && x.inHead <= smallBody && x.Body == nil && asked.Method != http.MethodConnect {
 		x.id = rand.Text()
 		asked.Header = append(asked.Header, abi.Field{Name: idHeader, Value: x.id})
 	}
-	x.text = appendRequest(make([]byte, 0, len(request)+addedBytes), asked, x.last)
+	x.text = appendRequest(make([]byte, 0, len(request.Head)+addedBytes), asked, request, x.last)
 
 	if x.id != "" && len(x.text)-len(asked.Body) <= usualHeaderBytes {
 		if conn, found := c.kept.take(); found {
 			again := x
 			again.conn, again.reused, again.opened = conn.reusable, conn.reusable, conn.opened
-			if response, unframed, err = c.send(ctx, dst, again); err != errRefused {
-				return response, unframed, err
+			if got, err := c.send(ctx, dst, again); err != errRefused {
+				return got, err
 			}
 		}
 	}
-	if x.conn, err = c.dial(deadline); err != nil {
-		return nil, false, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+	if x.conn, err = c.dial(t.deadline); err != nil {
+		return reply{}, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
 	if x.id != "" {
 		x.opened = c.kept.now()
@@ -117,100 +150,204 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	return c.send(ctx, dst, x)
 }
 
-// A roundTrip is a request on its way through one connection.
+// A roundTrip is a request, and the connection that it is to go through.
 type roundTrip struct {
-	text     []byte
-	method   string
-	id       string // empty if the connection is for this request alone
-	deadline time.Time
-	last     bool // it says "Connection: close"
-	open     bool // see endsOpen
-	large    bool // its body is over smallBody
+	exchange.Request
+	terms
+	text   []byte // of Head
+	method string
+	inHead int    // bytes of the body
+	id     string // empty if the connection is for this request alone
+	last   bool   // it says "Connection: close"
+	open   bool   // see endsOpen
 
 	conn   connection
 	reused reusable // the same, if it has carried a request before
 	opened time.Time
 }
 
-// send closes the connection, or keeps it. Its results are do's, or errRefused.
-func (c client) send(ctx context.Context, dst []byte, x roundTrip) (response []byte, unframed bool, err error) {
+func (x *roundTrip) uploads() bool { return x.Body != nil && x.Upgrade == "" }
+
+// A transfer is a roundTrip under way.
+type transfer struct {
+	roundTrip
+	client
+	from    wanted
+	written int
+	writing sync.WaitGroup
+	dog     *runtime.Watchdog // nil while both messages may be whole, and the connection's deadline will do
+	upload  *upload           // nil until Body is read
+}
+
+// send closes the connection, keeps it, or leaves it to the answer's Body. Its results are exchange's, or errRefused.
+func (c client) send(ctx context.Context, dst []byte, trip roundTrip) (got reply, err error) {
+	if ctx.Err() != nil {
+		trip.conn.Close()
+		return reply{}, errHungUp
+	}
+	x := &transfer{roundTrip: trip, client: c, from: wanted{from: trip.conn, reused: trip.reused}}
+	r := newHTTP1Response(&x.from, dst[len(dst):])
 	keep := false
 	defer func() {
-		if conn, can := x.conn.(reusable); can && keep {
-			c.kept.put(conn, x.opened)
+		r.recycle()
+		if got.Body == nil {
+			x.finish(keep)
+		}
+	}()
+	sent := time.Now()
+	x.write()
+	answer, whole, err := x.await(ctx, dst, r)
+	switch cut := x.dog.Cause(); {
+	case cut != nil:
+		return reply{}, cut
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return reply{}, runtime.ErrTimeout
+	case ctx.Err() != nil:
+		return reply{}, errHungUp
+	case err != nil && x.reused != nil && !r.echoed:
+		c.kept.suspend()
+		if !x.from.begun && neverRead(x.reused, err, x.written, sent, x.deadline) {
+			return reply{}, errRefused
+		}
+		return reply{}, unanswered{err}
+	case err != nil:
+		return reply{}, unanswered{err}
+	case x.last && r.unframed && r.couldChunk:
+		return reply{}, unanswered{errNoLength}
+	case x.reused != nil && !r.echoed && r.rejection != 0:
+		// A server that cannot parse a request does not know its id. The status alone tells nothing of any other.
+		return reply{Answer: exchange.Answer{Head: abi.AppendResponse(dst, r.rejection, nil, nil)}}, nil
+	case x.reused != nil && !r.echoed:
+		c.kept.end()
+		return reply{}, unanswered{errNotItsAnswer}
+	case !whole:
+		answer.Body = x.download(r)
+	}
+	keep = r.echoed && r.goesOn && !r.rest.surplus
+	return reply{answer, r.unframed}, nil
+}
+
+// write sends the request, or begins to. A server may answer, and close, before it
+// has read all of a body. So the answer alone says how the write went.
+func (x *transfer) write() {
+	if x.uploads() {
+		x.watch(time.Until(x.deadline))
+		x.upload = newUpload(x.Request, x.inHead, x.dog)
+		x.writing.Go(x.writeUpload)
+		return
+	}
+	_ = x.conn.SetDeadline(x.deadline) // fails only on a closed connection
+	if x.inHead > smallBody {
+		x.writing.Go(func() { _, _ = x.conn.Write(x.text) }) // a server that answers as it reads would otherwise stop both
+	} else {
+		x.written, _ = x.conn.Write(x.text)
+	}
+}
+
+func (x *transfer) writeUpload() {
+	switch _, err := x.conn.Write(x.text); {
+	case err != nil:
+	case x.Length == exchange.UnknownLength:
+		x.upload.copyChunksTo(x.conn)
+	default:
+		x.upload.copyTo(x.conn.Write)
+	}
+}
+
+func (x *transfer) watch(timeout time.Duration) {
+	x.dog = runtime.NewWatchdog(timeout, x.idle, func() {
+		if x.open { // finish has yet to write the spoiler
+			_ = x.conn.SetReadDeadline(time.Now())
 		} else {
 			x.conn.Close()
 		}
-	}()
-	if ctx.Err() != nil {
-		return nil, false, errHungUp
-	}
-	_ = x.conn.SetDeadline(x.deadline) // fails only on a closed connection
-	// A server may answer, and close, before it has read all of a body. So the
-	// answer alone says how the write went.
-	var writing sync.WaitGroup
-	var written int
-	sent := time.Now()
-	if x.large {
-		writing.Go(func() { _, _ = x.conn.Write(x.text) }) // a server that answers as it reads would otherwise stop both
-	} else {
-		written, _ = x.conn.Write(x.text)
-	}
-	if x.open {
-		defer func() {
-			writing.Wait()
-			_ = x.conn.SetDeadline(time.Now().Add(spoilerLimit))
-			_, _ = io.WriteString(x.conn, spoiler)
-		}()
-	}
-	from := &wanted{from: x.conn, reused: x.reused}
-	response, framed, err := c.await(ctx, dst, x, from)
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, false, runtime.ErrTimeout
-	case ctx.Err() != nil:
-		return nil, false, errHungUp
-	case err != nil && x.reused != nil && !framed.echoed:
-		c.kept.suspend()
-		if !from.begun && neverRead(x.reused, err, written, sent, x.deadline) {
-			return nil, false, errRefused
-		}
-		return nil, false, unanswered{err}
-	case err != nil:
-		return nil, false, unanswered{err}
-	case x.last && framed.unframed && framed.couldChunk:
-		return nil, false, unanswered{errNoLength}
-	case x.reused != nil && !framed.echoed && framed.rejection != 0:
-		// A server that cannot parse a request does not know its id. The status alone tells nothing of any other.
-		return abi.AppendResponse(dst, framed.rejection, nil, nil), false, nil
-	case x.reused != nil && !framed.echoed:
-		c.kept.end()
-		return nil, false, unanswered{errNotItsAnswer}
-	}
-	keep = framed.echoed && framed.goesOn
-	return response, framed.unframed, nil
+	})
 }
 
-// await reads the answer, and meanwhile passes on a hang-up.
-func (c client) await(ctx context.Context, dst []byte, x roundTrip, from *wanted) ([]byte, framing, error) {
+// await reads the answer for as long as it may be whole, and meanwhile passes on a hang-up.
+func (x *transfer) await(ctx context.Context, dst []byte, r *http1Response) (answer exchange.Answer, whole bool, err error) {
 	began, over, decided := time.Now(), make(chan struct{}), make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(decided)
-		if c.hangUps != nil && !x.open && c.hangUps.tell(began, over) {
-			from.told.Store(true)
+		if x.uploads() && !x.upload.ended.Load() {
+			x.dog.Cut(errHungUp)
+		} else if x.hangUps != nil && !x.open && x.hangUps.tell(began, over) {
+			x.from.told.Store(true)
 			_ = x.conn.CloseWrite()
 		}
 	})
-	response, framed, err := readResponseTo(x.id, dst, from, x.method, c.maxBodyBytes)
+	answer, whole, err = x.read(dst, r)
 	close(over)
 	if !stop() {
 		<-decided
 	}
-	if from.told.Load() {
+	if x.from.told.Load() {
 		x.conn.Close()
-		c.hangUps.end(err != nil && from.ended, x.deadline)
+		x.hangUps.end(err != nil && x.from.ended, x.deadline)
 	}
-	return response, framed, err
+	return answer, whole, err
+}
+
+func (x *transfer) read(dst []byte, r *http1Response) (answer exchange.Answer, whole bool, err error) {
+	if err := r.readHead(x.method, x.id, x.Upgrade); err != nil {
+		return answer, false, err
+	}
+	if x.whole {
+		answer.Head, err = r.readWhole(dst, x.maxBodyBytes)
+		return answer, true, err
+	}
+	if x.dog != nil {
+		x.dog.Answered()
+	}
+	if whole, err = r.readBuffered(); err == nil && !whole {
+		whole, err = r.linger(x.conn)
+	}
+	if err != nil {
+		return answer, false, err
+	}
+	return exchange.Answer{Head: r.appendHead(dst, whole), Trailer: trailerOf(r.rest.trailer)}, whole, nil
+}
+
+// download takes over the connection, for the rest of an answer.
+func (x *transfer) download(r *http1Response) *download {
+	_ = x.conn.SetDeadline(time.Time{})
+	if x.dog == nil {
+		x.watch(x.idle)
+		x.dog.Answered()
+	}
+	if r.status == http.StatusSwitchingProtocols {
+		x.upload = newUpload(x.Request, 0, x.dog)
+		x.writing.Go(func() {
+			if x.upload.copyTo(x.conn.Write) {
+				_ = x.conn.CloseWrite() // a failure shows in the download
+			}
+		})
+	}
+	rest, goesOn := r.rest, r.echoed && r.goesOn
+	finish := func(whole bool) { x.finish(whole && goesOn && !rest.surplus) }
+	return &download{from: &rest, trailer: &rest.trailer, dog: x.dog, finish: finish}
+}
+
+// finish keeps the connection or closes it, and returns when nothing more of the request will be read.
+func (x *transfer) finish(keep bool) {
+	if x.dog != nil {
+		x.dog.Stop()
+	}
+	if x.open {
+		_ = x.conn.SetWriteDeadline(x.deadline)
+		x.writing.Wait()
+		_ = x.conn.SetDeadline(time.Now().Add(spoilerLimit))
+		_, _ = io.WriteString(x.conn, spoiler)
+	}
+	if conn, can := x.conn.(reusable); can && keep {
+		x.kept.put(conn, x.opened)
+		return
+	}
+	x.conn.Close()
+	if x.upload != nil {
+		x.upload.Close()
+		x.writing.Wait()
+	}
 }
 
 // wanted fails a read that ends after the server was told of a hang-up, so that one which
@@ -238,84 +375,35 @@ func (w *wanted) Read(p []byte) (int, error) {
 
 func fitsOnLines(r abi.Request) bool {
 	return !strings.ContainsAny(r.Method, " \r\n") && !strings.ContainsAny(r.URI, " \r\n") && !strings.ContainsAny(r.Host, "\r\n") &&
-		!slices.ContainsFunc(r.Header, func(f abi.Field) bool {
-			return strings.ContainsAny(f.Name, ": \t\r\n") || strings.ContainsAny(f.Value, "\r\n")
-		})
+		!slices.ContainsFunc(r.Header, func(f abi.Field) bool { return !fitsOnALine(f) })
 }
 
-// appendRequest tells the server to read no further one if it is the last.
-func appendRequest(dst []byte, r abi.Request, last bool) []byte {
-	for _, part := range [...]string{r.Method, " ", r.URI, " HTTP/1.1\r\nHost: ", cmp.Or(r.Host, "function"), "\r\n"} {
+// appendRequest takes a request's decoded head, and the request. It tells the server to read no further one if it is the last.
+func appendRequest(dst []byte, head abi.Request, r exchange.Request, last bool) []byte {
+	for _, part := range [...]string{head.Method, " ", head.URI, " HTTP/1.1\r\nHost: ", cmp.Or(head.Host, "function"), "\r\n"} {
 		dst = append(dst, part...)
 	}
-	for _, f := range r.Header {
+	for _, f := range head.Header {
 		if !strings.EqualFold(f.Name, "Host") && !strings.EqualFold(f.Name, "Expect") && !hop.Is(f.Name) {
-			dst = append(append(append(append(dst, f.Name...), ": "...), f.Value...), "\r\n"...)
+			dst = appendField(dst, f.Name, f.Value)
 		}
 	}
 	if last {
-		dst = append(dst, "Connection: close\r\n"...)
+		dst = appendField(dst, "Connection", "close")
 	}
-	if len(r.Body) > 0 || r.Method != http.MethodGet && r.Method != http.MethodHead {
-		dst = append(strconv.AppendInt(append(dst, "Content-Length: "...), int64(len(r.Body)), 10), "\r\n"...)
+	switch {
+	case r.Upgrade != "":
+		dst = appendField(appendField(dst, "Connection", "Upgrade"), "Upgrade", r.Upgrade)
+	case r.Body != nil && r.Length == exchange.UnknownLength:
+		return appendChunk(append(dst, "Transfer-Encoding: chunked\r\n\r\n"...), head.Body)
+	case r.Body != nil:
+		dst = appendLength(dst, max(r.Length, int64(len(head.Body))))
+	case len(head.Body) > 0 || head.Method != http.MethodGet && head.Method != http.MethodHead:
+		dst = appendLength(dst, int64(len(head.Body)))
 	}
-	return append(append(dst, "\r\n"...), r.Body...)
+	return append(append(dst, "\r\n"...), head.Body...)
 }
 
-var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
-
-// readResponseTo takes the request's id, which may be empty.
-func readResponseTo(id string, dst []byte, from io.Reader, method string, maxBodyBytes int64) (_ []byte, f framing, err error) {
-	// dst has no other use until the header has been read.
-	limit := headerTap{LimitedReader: io.LimitedReader{R: from, N: maxHeaderBytes}, text: dst[len(dst):]}
-	var named hop.Named
-	reader := readers.Get().(*bufio.Reader)
-	reader.Reset(&limit)
-	defer readers.Put(reader)
-	var response *http.Response
-	for response == nil || response.StatusCode < http.StatusOK {
-		if response, err = http.ReadResponse(reader, &http.Request{Method: method}); err != nil {
-			return nil, f, fmt.Errorf("reading its response: %w", err)
-		}
-		named = limit.named(response, reader)
-	}
-	f.couldChunk = response.ProtoAtLeast(1, 1)
-	f.echoed = id != "" && slices.Contains(response.Header[echoHeader], id)
-	delete(response.Header, echoHeader)
-	if response.Close && slices.Contains(rejections, response.StatusCode) {
-		f.rejection = response.StatusCode
-	}
-	fields := 0
-	for _, values := range response.Header {
-		fields += len(values)
-	}
-	if response.StatusCode > 599 || fields >= abi.MaxFields {
-		return nil, f, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
-	}
-	if abi.IsEventStream(response.Header.Get("Content-Type")) {
-		return abi.AppendResponse(dst, http.StatusNotImplemented, http.Header{"Content-Type": {abi.EventStream}}, nil), f, nil
-	}
-	limit.N, limit.done = math.MaxInt64, true
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes+1))
-	if err != nil {
-		return nil, f, fmt.Errorf("reading its response: %w", err)
-	}
-	if int64(len(body)) > maxBodyBytes {
-		return nil, f, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
-	}
-	if len(response.Trailer) > 0 { // one may say that the body is not to be trusted
-		return nil, f, errors.New("the response has trailers, which cannot be passed on")
-	}
-	for name := range response.Header {
-		tellsLength := name == "Content-Length" && method == http.MethodHead // which has no body to tell it by
-		if hop.Is(name) && !tellsLength || named.Has(name) {
-			delete(response.Header, name)
-		}
-	}
-	if response.Header["Content-Type"] == nil {
-		response.Header.Set("Content-Type", "") // so that the gateway guesses none
-	}
-	f.unframed = response.Body != http.NoBody && response.ContentLength < 0 && len(response.TransferEncoding) == 0
-	f.goesOn = !response.Close && !f.unframed && reader.Buffered() == 0
-	return abi.AppendResponse(dst, response.StatusCode, response.Header, body), f, nil
+func appendLength(dst []byte, length int64) []byte {
+	return append(strconv.AppendInt(append(dst, "Content-Length: "...), length, 10), "\r\n"...)
 }

@@ -126,7 +126,7 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 func (in *instance) awaitReady(ctx context.Context, limit time.Duration) (waited bool, err error) {
 	until, last := time.Now().Add(limit), "no answer"
 	for pause := readyPeriod; ; pause, waited = min(2*pause, longestReadyPeriod), true {
-		response, _, _ := in.client.do(ctx, nil, in.readyRequest(), until)
+		response, _, _ := in.client.do(ctx, nil, in.fn.ReadyRequest(), until)
 		if answer, err := abi.ParseResponse(response); err == nil && in.fn.MeansReady(answer.Status) {
 			return waited, nil
 		} else if err == nil {

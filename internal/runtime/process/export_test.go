@@ -12,7 +12,13 @@ import (
 const DoubtAfter = doubtAfter
 
 func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64) ([]byte, framing, error) {
-	return readResponseTo("", dst, from, method, maxBodyBytes)
+	r := newHTTP1Response(from, nil)
+	defer r.recycle()
+	if err := r.readHead(method, "", ""); err != nil {
+		return nil, r.framing, err
+	}
+	response, err := r.readWhole(dst, maxBodyBytes)
+	return response, r.framing, err
 }
 
 // ColdStart starts a server as Warm does, but takes no snapshot of it.

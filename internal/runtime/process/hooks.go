@@ -111,7 +111,7 @@ func (in *instance) callAfterClone(c client) error {
 func (in *instance) callHook(c client, name, path string, header http.Header) error {
 	header.Set(instanceHeader, in.id)
 	var answer abi.Response
-	response, _, err := c.do(context.Background(), nil, abi.AppendRequest(nil, http.MethodPost, path, in.fn.ProbeHost(), header, nil), time.Now().Add(in.fn.Timeout))
+	response, _, err := c.do(context.Background(), nil, in.fn.HookRequest(path, header), time.Now().Add(in.fn.Timeout))
 	if err == nil {
 		answer, err = abi.ParseResponse(response)
 	} else if cause := cmp.Or(in.cell.OutOfMemory(), in.cell.Err()); cause != nil {

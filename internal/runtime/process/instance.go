@@ -5,7 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"io"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
@@ -72,6 +74,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), dial: func(deadline time.Time) (connection, error) {
 		return in.cell.Dial(fn.Port, deadline)
 	}}
+	in.client.timeout, in.client.idle, in.client.h2c, in.client.lanes = fn.Timeout, fn.IdleTimeout, fn.SpeaksH2C(), fn.Lanes()
 	in.client.readsOneRequest = in.readsOneRequest
 	in.kept = &keepAlive{now: time.Now, ended: fn.Env[reseed.EchoSwitch] == "off"}
 	return in
@@ -112,66 +115,152 @@ func (in *instance) openRequests() int {
 }
 
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
+	answer, err := in.serve(ctx, dst, exchange.Request{Head: request}, true)
+	return answer.Head, err
+}
+
+// Exchange implements runtime.Streamer.
+func (in *instance) Exchange(ctx context.Context, dst []byte, request exchange.Request) (exchange.Answer, error) {
+	return in.serve(ctx, dst, request, false)
+}
+
+func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Request, whole bool) (answer exchange.Answer, err error) {
 	if err := in.begin(); err != nil {
-		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+		return answer, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
-	defer in.finish()
-	open := in.caller.Expect(ctx, request)
+	open := in.caller.Expect(ctx, request.Head)
+	if request.Body != nil {
+		open.StopClock()
+	}
 	open.Begin()
-	defer open.End()
+	defer func() {
+		if answer.Body == nil {
+			open.End()
+			in.finish()
+		}
+	}()
 	// Whoever set a secret has been told that this node has it, maybe before its file could be written.
 	if len(in.fn.Secrets) > 0 && in.secrets != nil {
 		if err := in.secrets.rotate(in.runtime.secrets); err != nil {
 			in.Stop()
-			return nil, fmt.Errorf("%w: replacing a secret's file: %v", runtime.ErrNotStarted, err)
+			return answer, fmt.Errorf("%w: replacing a secret's file: %v", runtime.ErrNotStarted, err)
 		}
 	}
-	response, err := in.exchange(ctx, dst, request)
-	if err != nil && !errors.Is(err, runtime.ErrBadResponse) {
-		if errors.Is(err, runtime.ErrCrashed) && in.cell.Err() == nil {
-			select { // the connection can close before the warden's word of why is read
-			case <-in.cell.Gone():
-			case <-time.After(lastWordsLimit):
-			}
-		}
-		if cause := cmp.Or(in.cell.OutOfMemory(), in.cell.Err()); cause != nil {
-			err = fmt.Errorf("%w; %v", err, cause)
-		}
-		in.Stop()
-	}
-	return response, err
-}
-
-func (in *instance) exchange(ctx context.Context, dst, request []byte) ([]byte, error) {
 	deadline := time.Now().Add(in.fn.Timeout)
 	c := in.client
 	c.kept = in.kept
-	response, unframed, err := c.do(ctx, dst, request, deadline)
+	got, err := c.exchange(ctx, dst, request, terms{deadline, whole})
+	if got.Body != nil {
+		open.StopClock()
+		got.Body = &judgedBody{Body: got.Body, in: in, open: open, unframed: got.unframed}
+		return got.Answer, nil
+	}
+	if request.Body != nil {
+		deadline = time.Now().Add(in.fn.Timeout)
+	}
+	if err := in.judge(err, got.unframed, deadline); err != nil {
+		return answer, err
+	}
+	return got.Answer, nil
+}
+
+// A judgedBody ends as a whole answer does.
+type judgedBody struct {
+	exchange.Body
+	in       *instance
+	open     *calls.Request
+	unframed bool
+	end      error
+	closing  sync.Once
+}
+
+func (b *judgedBody) Next() ([]byte, error) {
+	if b.end != nil {
+		return nil, b.end
+	}
+	switch piece, err := b.Body.Next(); err {
+	case nil, exchange.ErrClosed:
+		return piece, err
+	case io.EOF:
+		b.end = cmp.Or(b.in.judge(nil, b.unframed, time.Now().Add(b.in.fn.Timeout)), io.EOF)
+	default:
+		b.end = b.in.judge(err, false, time.Time{})
+	}
+	return nil, b.end
+}
+
+func (b *judgedBody) Close() {
+	b.Body.Close()
+	b.closing.Do(func() {
+		b.open.End()
+		b.in.finish()
+	})
+}
+
+// judge takes how an answer has ended, and returns one of package runtime's errors unless it is
+// whole. It stops an instance that is of no more use. A server has until the deadline to vouch for an unframed answer.
+func (in *instance) judge(err error, unframed bool, deadline time.Time) error {
+	err = in.examine(err, unframed, deadline)
+	if err == nil || runtime.CostsOneRequest(err) {
+		return err
+	}
+	if errors.Is(err, runtime.ErrCrashed) && in.cell.Err() == nil {
+		select { // the connection can close before the warden's word of why is read
+		case <-in.cell.Gone():
+		case <-time.After(lastWordsLimit):
+		}
+	}
+	if cause := cmp.Or(in.cell.OutOfMemory(), in.cell.Err()); cause != nil {
+		err = fmt.Errorf("%w; %v", err, cause)
+	}
+	in.Stop()
+	return err
+}
+
+// examine finds out whether the server lives, where an answer's end leaves that open.
+func (in *instance) examine(err error, unframed bool, deadline time.Time) error {
 	if unframed {
-		switch answered, busy := in.probe(in.readyRequest(), deadline.Add(probeLimit)); {
+		switch answered, busy := in.probe(in.fn.ReadyRequest(), deadline.Add(probeLimit)); {
 		case busy: // or slow to exit
-			return nil, fmt.Errorf("%w: it has no length, and may not be whole", runtime.ErrBadResponse)
+			return fmt.Errorf("%w: it has no length, and may not be whole", runtime.ErrBadResponse)
 		case !answered:
-			return nil, fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
+			return fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
 		}
 	}
 	if why, ok := errors.AsType[unanswered](err); ok {
 		// Anybody can make some servers hang up, which must not cost their other requests.
 		if !in.stillServes() {
-			return nil, fmt.Errorf("%w: %v", runtime.ErrCrashed, why)
+			return fmt.Errorf("%w: %v", runtime.ErrCrashed, why)
 		}
 		fmt.Fprintln(in.output, "forktree: a request failed:", why)
-		return nil, fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
+		return fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
+	}
+	// A gRPC stream has no head until its first message, so one that is merely quiet ends here.
+	if err == runtime.ErrTimeout && in.client.h2c && in.missed.Add(1) < doubtAfter {
+		if answered, _ := in.probe(in.fn.ReadyRequest(), time.Now().Add(probeLimit)); answered {
+			return runtime.ErrCancelled
+		}
 	}
 	if err == nil {
 		in.missed.Store(0)
 	}
-	return response, err
+	return err
 }
+
+// Probe implements runtime.Prober.
+func (in *instance) Probe(deadline time.Time) (threads int, answered bool) {
+	answered, _ = in.probe(in.fn.ReadyRequest(), deadline)
+	if isNode, _ := in.allWorkers(isNodeJS); isNode {
+		return 0, answered
+	}
+	return in.cell.Threads(), answered
+}
+
+func isNodeJS(argv []string) bool { return path.Base(argv[0]) == "node" }
 
 // stillServes follows a request that was left unanswered.
 func (in *instance) stillServes() bool {
-	request := in.readyRequest()
+	request := in.fn.ReadyRequest()
 	if in.missed.Add(1)%doubtAfter == 0 {
 		request = in.fn.SampleRequest()
 	}
@@ -186,19 +275,6 @@ func (in *instance) probe(request []byte, deadline time.Time) (answered, busy bo
 		return false, false
 	}
 	return err == nil, err != nil && !time.Now().Before(deadline)
-}
-
-func (in *instance) readyRequest() []byte {
-	return abi.AppendRequest(nil, http.MethodGet, in.fn.ReadyPath(), in.fn.ProbeHost(), nil, nil)
-}
-
-// readyStatus returns the server's status at the manifest's ready path, or 0 for no answer.
-func (in *instance) readyStatus() int {
-	response, _, _ := in.client.do(context.Background(), nil, in.readyRequest(), time.Time{})
-	if answer, err := abi.ParseResponse(response); err == nil {
-		return answer.Status
-	}
-	return 0
 }
 
 // ask is Invoke for the runtime's own requests.

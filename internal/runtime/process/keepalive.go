@@ -58,6 +58,9 @@ type keepAlive struct {
 	ended      bool
 	resumes    time.Time
 	suspension time.Duration
+
+	sessions []*session // in place of idle, if the server speaks HTTP/2
+	turn     int
 }
 
 // take returns a connection on which nothing has happened since its last answer, if there is one.
@@ -150,6 +153,7 @@ func (k *keepAlive) end() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.ended = true
+	k.closeSessions()
 	k.closeIf(anyConn)
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -146,8 +147,21 @@ func (in *instance) awaitFirstReady(ctx context.Context) error {
 	stop := context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })
 	defer stop()
 	status := 0
+	var doubtAt time.Time
 	for in.cell.Err() == nil {
-		status = cmp.Or(in.readyStatus(), status)
+		last, connected := in.readyStatus()
+		status = cmp.Or(last, status)
+		if last == http.StatusUnsupportedMediaType && in.client.h2c && !in.fn.MeansReady(last) {
+			return errWantsGRPC
+		}
+		if status != 0 || !connected || doubtAt.IsZero() {
+			doubtAt = time.Now().Add(mismatchPeriod)
+		} else if time.Now().After(doubtAt) {
+			if err := in.wrongProtocol(); err != nil {
+				return err
+			}
+			doubtAt = time.Time{}
+		}
 		if in.fn.MeansReady(status) {
 			if stop() {
 				return nil

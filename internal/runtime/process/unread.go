@@ -64,19 +64,25 @@ func (in *instance) readsOneRequest() bool {
 	if known := in.isPHP.Load(); known != nil {
 		return *known
 	}
-	holders, all := in.listeners().onPort, true
+	isPHP, known := in.allWorkers(isPHPsOwnServer)
+	if known {
+		in.isPHP.Store(&isPHP)
+	}
+	return isPHP
+}
+
+// allWorkers reports whether the command of each process that holds the port passes a test.
+func (in *instance) allWorkers(passes func(argv []string) bool) (all, known bool) {
+	holders := in.listeners().onPort
+	all = len(holders) > 0
 	for pid := range holders {
 		argv := in.cell.CommandLine(pid)
 		if len(argv) == 0 { // it has ended
-			return false
+			return false, false
 		}
-		all = all && isPHPsOwnServer(argv)
+		all = all && passes(argv)
 	}
-	if len(holders) == 0 {
-		return false
-	}
-	in.isPHP.Store(&all)
-	return all
+	return all, len(holders) > 0
 }
 
 var phpProgram = regexp.MustCompile(`^php[\d.]*$`)

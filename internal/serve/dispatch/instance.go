@@ -67,6 +67,11 @@ type instance struct {
 	withdrawn    string  // why it is to be retired as soon as it has started
 	traced       bool    // it shows, or will, what requests read
 	unseen       int     // requests that it has served since its trace was looked at
+
+	limits    streamLimits
+	streams   openStreams
+	retiredAt time.Time
+	stopped   bool
 }
 
 // Instances describes all but a spare.
@@ -160,6 +165,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	defer context.AfterFunc(p.ctx, process.Kill)()
 	p.mu.Lock()
 	in.process, in.whole, in.PID = process, img.Whole(), process.PID()
+	in.prepareStreams(fn)
 	p.mu.Unlock()
 
 	sample, err := prove(ctx, process, fn, img.Whole(), tries)
@@ -307,10 +313,17 @@ func (p *Pool) retire(in *instance, why string) {
 	if in.overdue > 0 && (poll.Closed(in.process.Retiring()) || poll.Closed(in.process.Gone())) {
 		why = runtime.ErrTimeout.Error()
 	}
-	in.retired, in.Ready = why, false
+	in.retired, in.retiredAt, in.Ready = why, time.Now(), false
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *instance) bool { return other == in })
-	if in.busy == 0 || in.overdue > 0 { // nobody waits for that answer
+	p.limitStreams(in)
+	in.stopIfDone()
+}
+
+// stopIfDone stops an instance that is retired and has no request, or one for whose answer nobody waits. mu is held.
+func (in *instance) stopIfDone() {
+	if in.retired != "" && (in.busy+in.streams.Open() == 0 || in.overdue > 0) {
+		in.stopped = true
 		in.process.Stop()
 	}
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -116,8 +117,8 @@ func (p *Pool) changeMix(want int) {
 	}
 	change := p.remixer.Next(now.Sub(p.born), mix, p.state(), want)
 	p.retireSome(-change.Outdated, "another revision took its traffic", func(in *instance) bool { return !isMain(in) && !p.isCanary(in) })
-	p.retireSome(-change.Main, "no longer needed", isMain)
-	p.retireSome(-change.Canary, "no longer needed", p.isCanary)
+	p.retireSome(-change.Main, notNeeded, isMain)
+	p.retireSome(-change.Canary, notNeeded, p.isCanary)
 	if change.Main > 0 && p.source.Load != nil {
 		p.load()
 		return
@@ -145,7 +146,7 @@ func tally(g *pool.Group, in *instance) {
 func (p *Pool) retireSome(count int, why string, of func(*instance) bool) {
 	for _, busy := range []bool{false, true} {
 		for _, in := range p.instances {
-			if count > 0 && in.Ready && (in.busy > 0) == busy && of(in) {
+			if count > 0 && in.Ready && (in.busy+in.streams.Open() > 0) == busy && of(in) {
 				p.retire(in, why)
 				count--
 			}
@@ -176,8 +177,8 @@ func (p *Pool) nextIdle() int {
 // leastBusy spares an instance that has fallen behind, as a new one does while it compiles.
 func (p *Pool) leastBusy() int {
 	best := len(p.idle) - 1
-	for i := best - 1; i >= 0 && p.idle[best].busy > 0; i-- {
-		if p.idle[i].busy < p.idle[best].busy {
+	for i := best - 1; i >= 0 && p.idle[best].busy+p.idle[best].streams.Open() > 0; i-- {
+		if cmp.Or(cmp.Compare(p.idle[i].busy, p.idle[best].busy), byStreams(p.idle[i], p.idle[best])) < 0 {
 			best = i
 		}
 	}

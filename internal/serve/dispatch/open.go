@@ -22,8 +22,12 @@ type running struct {
 	behind  int // the others that its instance had then
 }
 
+func (p *Pool) findRunning(request *fair.Request) int {
+	return slices.IndexFunc(p.running, func(r running) bool { return r.request == request })
+}
+
 func (p *Pool) stopRunning(request *fair.Request) (behind int) {
-	at := slices.IndexFunc(p.running, func(r running) bool { return r.request == request })
+	at := p.findRunning(request)
 	behind = p.running[at].behind
 	p.running = slices.Delete(p.running, at, at+1)
 	return behind
@@ -72,7 +76,7 @@ func (p *Pool) setAlarm() {
 func (p *Pool) describeOpen(s *Status) {
 	state := p.state()
 	held, _ := p.olderThan(p.sizer.HeldAfter())
-	s.Claimed = p.sizer.Claimed(state, held)
+	s.Claimed = p.sizer.Claimed(state, held) + p.claimedByStreams(state)
 	concurrency := float64(state.Lanes)
 	if p.source != nil && p.source.Concurrency > 0 {
 		concurrency = p.source.Concurrency

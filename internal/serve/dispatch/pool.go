@@ -6,6 +6,7 @@ package dispatch
 import (
 	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,8 @@ type Node struct {
 	// Now is the agreed time of day. It may be nil if no snapshot has a max_age.
 	Now func() time.Time
 
-	spares spareSet
+	spares    spareSet
+	readAhead atomic.Int64 // bytes of answers; see nodeAheadBytes
 }
 
 // Room counts the instances that a node can still take.
@@ -131,6 +133,8 @@ type Pool struct {
 	early      chan struct{} // while the source's Stall is pool.Never; closed after
 	learnUntil time.Time     // zero unless the working set is being learnt
 	replacedAt time.Time     // when an instance last made room for a traced one
+
+	streamLanes map[fair.Client]int // the lanes that each client's open streams hold
 
 	expectedStart time.Duration // see expectStarts
 
@@ -380,9 +384,12 @@ func (p *Pool) reconcile() {
 	p.remixer = pool.Remixer{}
 	p.noteMain()
 	for p.ready > want && len(p.idle) > 0 {
-		p.retire(p.idle[0], "no longer needed")
+		p.retire(slices.MinFunc(p.idle, byStreams), notNeeded)
 	}
 	if p.source == nil || p.ctx.Err() != nil {
+		return
+	}
+	if want > p.ready+p.starting && p.recall() { // which has gone on from here
 		return
 	}
 	if want > p.ready+p.starting && p.source.Load != nil {

@@ -94,14 +94,28 @@ type call struct {
 	idempotentOnly bool
 }
 
+// A visit is a request's time at an instance.
+type visit struct {
+	on         *instance
+	client     fair.Client
+	joined     *fair.Request
+	began      time.Time
+	wholeImage bool
+}
+
 func (p *Pool) run(ctx context.Context, client fair.Client, dst []byte, c call, startBy time.Time) (Answer, error) {
 	in, joined, err := p.acquireFor(ctx, client, startBy)
 	if err != nil {
 		return Answer{}, err
 	}
+	v := visit{in, client, joined, time.Now(), poll.Closed(in.whole)}
+	var s *stream
+	if c.Body != nil && c.Upgrade == "" {
+		s = &stream{visit: v, pool: p}
+		ctx = s.watchUpload(ctx, &c.Request)
+	}
 	var answer exchange.Answer
 	var took time.Duration
-	whole := poll.Closed(in.whole)
 	if err = ErrNotIdempotent; in.idempotent || !c.idempotentOnly {
 		answer, took, err = in.invoke(ctx, dst, c)
 	}
@@ -109,38 +123,65 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst []byte, c call, 
 	if !occupied && err != ErrNotIdempotent && !errors.Is(err, runtime.ErrNotStarted) {
 		p.executed.Add(1)
 	}
+	if s == nil && answer.Body != nil {
+		s = &stream{visit: v, pool: p}
+	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	release := p.release
-	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
-	behind := p.stopRunning(joined)
-	p.shares.Leave(time.Since(p.born), joined, took)
-	overdue, isOverdue := errors.AsType[*runtime.Overdue](err)
-	switch in.slow = occupied; {
+	in.slow = occupied || answer.Body != nil
+	switch {
+	case answer.Body != nil:
+		answer.Body = s.answered(answer, took)
+	case s == nil:
+		p.settle(&v, took, err)
+	case !s.ended:
+		s.end(err)
+	}
+	switch {
 	case occupied:
 		return Answer{}, ErrRecheck
 	case err == ErrNotIdempotent:
 		return Answer{}, err
-	case errors.Is(err, runtime.ErrBadResponse): // the instance is none the worse
-	case isOverdue:
-		release = func(in *instance) { p.releaseAfter(in, overdue.Over) }
-	case err != nil:
-		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
-	default:
-		ended := pool.Ended{Took: took, Behind: behind, Lanes: in.lanes, Busy: in.busy, Concurrency: in.concurrency}
-		share := p.sizer.Share(time.Since(p.born), ended)
-		if joined.Long {
-			p.sizer.ServedLong(share)
-		} else {
-			p.sizer.Served(share, whole)
-		}
-		if !joined.Long && in.lanes > 1 {
-			p.sizer.Ran(took)
-		}
-		in.unseen++
 	}
 	return Answer{Instance: in.ID, Snapshot: in.Snapshot, Response: answer.Head, Body: answer.Body, Trailer: answer.Trailer}, err
+}
+
+// settle ends a visit that was no open stream, with mu held.
+func (p *Pool) settle(v *visit, took time.Duration, err error) {
+	defer p.releaseWhenOver(v.on, err) // also after a panic, or the instance would count as busy for ever
+	behind := p.stopRunning(v.joined)
+	p.shares.Leave(time.Since(p.born), v.joined, took)
+	p.judge(v.on, err)
+	if err == nil {
+		p.learnFrom(v, took, behind)
+	}
+}
+
+// judge retires an instance if a request's error speaks against it, with mu held.
+func (p *Pool) judge(in *instance, err error) {
+	if err == nil || err == ErrNotIdempotent || errors.Is(err, runtime.ErrOccupied) || runtime.CostsOneRequest(err) {
+		return
+	}
+	if _, overdue := errors.AsType[*runtime.Overdue](err); !overdue {
+		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
+	}
+}
+
+// learnFrom tells the sizer how long a request took to be answered, with mu held.
+func (p *Pool) learnFrom(v *visit, took time.Duration, behind int) {
+	in := v.on
+	ended := pool.Ended{Took: took, Behind: behind, Lanes: in.lanes, Busy: in.busy, Concurrency: in.concurrency}
+	share := p.sizer.Share(time.Since(p.born), ended)
+	if v.joined.Long {
+		p.sizer.ServedLong(share)
+	} else {
+		p.sizer.Served(share, v.wholeImage)
+	}
+	if !v.joined.Long && in.lanes > 1 {
+		p.sizer.Ran(took)
+	}
+	in.unseen++
 }
 
 func (in *instance) invoke(ctx context.Context, dst []byte, c call) (answer exchange.Answer, took time.Duration, err error) {
@@ -151,25 +192,37 @@ func (in *instance) invoke(ctx context.Context, dst []byte, c call) (answer exch
 			err = errPanicked
 		}
 	}()
+	if streamer, ok := in.process.(runtime.Streamer); ok && !c.whole {
+		began := time.Now()
+		answer, err = streamer.Exchange(ctx, dst, c.Request)
+		return answer, time.Since(began), err
+	}
+	request, err := in.gather(ctx, c.Request)
+	if err != nil {
+		return answer, 0, err
+	}
 	if pipeliner, ok := in.process.(runtime.Pipeliner); ok {
-		answer.Head, took, err = pipeliner.InvokePipelined(ctx, dst, c.Head, pool.LinePatience)
+		answer.Head, took, err = pipeliner.InvokePipelined(ctx, dst, request, pool.LinePatience)
 		return answer, took, err
 	}
 	began := time.Now()
-	if streamer, ok := in.process.(runtime.Streamer); ok && !c.whole {
-		answer, err = streamer.Exchange(ctx, dst, c.Request)
-	} else {
-		answer.Head, err = in.process.Invoke(ctx, dst, c.Head)
-	}
+	answer.Head, err = in.process.Invoke(ctx, dst, request)
 	return answer, time.Since(began), err
+}
+
+// releaseWhenOver is release, unless the request's error says that its handler is still at work.
+func (p *Pool) releaseWhenOver(in *instance, err error) {
+	if overdue, ok := errors.AsType[*runtime.Overdue](err); ok {
+		p.releaseAfter(in, overdue.Over)
+	} else {
+		p.release(in)
+	}
 }
 
 // releaseAfter keeps a lane busy while its handler is overdue, so that no request waits for it while another is free. mu is held.
 func (p *Pool) releaseAfter(in *instance, over <-chan struct{}) {
 	in.overdue++
-	if in.retired != "" {
-		in.process.Stop()
-	}
+	in.stopIfDone()
 	go func() {
 		<-over
 		p.mu.Lock()
@@ -295,9 +348,8 @@ func (p *Pool) offer(in *instance) {
 		if !slices.Contains(p.idle, in) {
 			p.idle = append(p.idle, in)
 		}
-	} else if in.busy == 0 {
-		in.process.Stop()
 	}
+	in.stopIfDone()
 	p.reconcile()
 }
 

@@ -24,6 +24,7 @@ type Prospect struct {
 func (p *Pool) ProspectFor(client fair.Client) (o Prospect) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.makeWayFor(client)
 	state := p.state()
 	o.Wait, o.Service = p.outlook(state)
 	o.Standing, o.Stranded, o.Grows = p.sizer.Standing(state), p.sizer.Stranded(state), p.sizer.Grows(state)

@@ -29,6 +29,8 @@ var needs = map[string][]string{
 	"shop-python":    {"/usr/bin/python3"},
 	"shop-java":      {"/usr/bin/javac"},
 	"unruly":         {"/usr/bin/python3"},
+
+	"waitingroom-node": {"/usr/bin/node"},
 }
 
 var artifacts sync.Map // by folder

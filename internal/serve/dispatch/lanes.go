@@ -1,0 +1,205 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/sys/poll"
+)
+
+// This file gives open streams their lanes or takes those away, as pool.Streams says, and
+// ends the streams of instances that are retired. All but probe run with mu held.
+
+// probePatience is long, since each probe that is given up stays in the backlog of a server whose workers are all occupied.
+const probePatience = time.Hour
+
+// streamLimits are those of an instance's own revision.
+type streamLimits struct {
+	manifest.Streaming
+	timeout   time.Duration
+	bodyBytes int64
+}
+
+// openStreams are an instance's.
+type openStreams struct {
+	pool.Streams
+	inLanes, beside map[*stream]bool
+	cutOff          *time.Timer // nil unless the instance is retired
+}
+
+func (in *instance) prepareStreams(fn manifest.Function) {
+	in.limits = streamLimits{fn.Streaming, fn.Timeout, fn.MaxBodyBytes}
+	in.streams = openStreams{inLanes: map[*stream]bool{}, beside: map[*stream]bool{}}
+	if _, probed := in.process.(runtime.Prober); fn.Streams != nil {
+		in.streams.Streams = pool.StatedStreams(*fn.Streams)
+	} else if probed {
+		in.streams.Streams = pool.ProbedStreams(manifest.MaxStreams)
+	}
+}
+
+func (p *Pool) openStream(s *stream) {
+	if s.open || s.ended {
+		return
+	}
+	if s.toHead > 0 {
+		p.learnFrom(&s.visit, s.toHead, p.running[p.findRunning(s.joined)].behind)
+	}
+	in := s.on
+	s.open = true
+	p.enterLane(s)
+	in.streams.Opened()
+	if in.retired != "" {
+		p.limitStreams(in)
+	}
+	p.freeLanes(in)
+}
+
+// freeLanes moves as many streams beside the lanes as may be there.
+func (p *Pool) freeLanes(in *instance) {
+	for len(in.streams.inLanes) > in.streams.Held() {
+		s := anyOf(in.streams.inLanes)
+		p.leaveLane(s, s.toHead)
+		in.streams.beside[s] = true
+		p.release(in)
+	}
+	if in.retired == "" && in.streams.BeginProbe(in.lanes) {
+		go p.probe(in)
+	}
+}
+
+func anyOf(streams map[*stream]bool) *stream {
+	for s := range streams {
+		return s
+	}
+	return nil
+}
+
+func (p *Pool) probe(in *instance) {
+	threads, answered := in.process.(runtime.Prober).Probe(time.Now().Add(probePatience))
+	if !answered {
+		poll.Sleep(p.ctx, samplePause)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	in.streams.EndProbe(in.lanes, threads, answered)
+	p.freeLanes(in)
+}
+
+func (p *Pool) enterLane(s *stream) {
+	s.on.streams.inLanes[s] = true
+	if p.streamLanes == nil {
+		p.streamLanes = map[fair.Client]int{}
+	}
+	p.streamLanes[s.client]++
+}
+
+// leaveLane ends what a stream counts for while it has a lane, which the caller must release or hand on.
+func (p *Pool) leaveLane(s *stream, took time.Duration) {
+	delete(s.on.streams.inLanes, s)
+	p.streamLanes[s.client]--
+	if p.streamLanes[s.client] == 0 {
+		delete(p.streamLanes, s.client)
+	}
+	p.stopRunning(s.joined)
+	p.shares.Leave(time.Since(p.born), s.joined, took)
+}
+
+func (p *Pool) closeStream(s *stream, err error) {
+	in := s.on
+	in.streams.Closed()
+	p.judge(in, err)
+	hadLane := in.streams.inLanes[s]
+	if hadLane {
+		p.leaveLane(s, time.Since(s.began))
+	}
+	delete(in.streams.beside, s)
+	switch {
+	case !hadLane:
+		p.offer(in)
+	case len(in.streams.inLanes) < in.streams.Held():
+		p.handLaneTo(anyOf(in.streams.beside))
+	default:
+		p.releaseWhenOver(in, err)
+	}
+	p.freeLanes(in)
+}
+
+func (p *Pool) handLaneTo(s *stream) {
+	delete(s.on.streams.beside, s)
+	p.enterLane(s)
+	s.joined = &fair.Request{} // of no client, since it cannot be refused
+	p.running = append(p.running, running{request: s.joined, on: s.on, since: time.Now()})
+}
+
+// limitStreams gives those of a retired instance their time.
+func (p *Pool) limitStreams(in *instance) {
+	if in.streams.Open() == 0 || in.streams.cutOff != nil {
+		return
+	}
+	in.streams.cutOff = time.AfterFunc(time.Until(in.retiredAt.Add(in.limits.StreamGrace)), func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		in.streams.cutOff = nil
+		if in.retired == "" {
+			return
+		}
+		for _, streams := range []map[*stream]bool{in.streams.inLanes, in.streams.beside} {
+			for s := range streams {
+				s.abort()
+			}
+		}
+	})
+}
+
+const notNeeded = "no longer needed"
+
+func byStreams(a, b *instance) int { return cmp.Compare(a.streams.Open(), b.streams.Open()) }
+
+// recall puts an instance back in service that was not needed, and is still waiting for its streams. It reports whether there was one.
+func (p *Pool) recall() bool {
+	at := slices.IndexFunc(p.instances, func(in *instance) bool {
+		return in.retired == notNeeded && in.streams.cutOff != nil && !in.stopped && in.withdrawn == "" &&
+			in.snapshot == p.source.Snapshot && !poll.Closed(in.process.Retiring()) && !poll.Closed(in.process.Gone())
+	})
+	if at < 0 || !p.instances[at].streams.cutOff.Stop() {
+		return false
+	}
+	in := p.instances[at]
+	in.retired, in.Ready, in.streams.cutOff = "", true, nil
+	p.ready++
+	p.offer(in)
+	p.freeLanes(in)
+	p.node.Changed()
+	return true
+}
+
+func (p *Pool) claimedByStreams(state pool.State) float64 {
+	fill := 0.0
+	for _, in := range p.instances {
+		fill += in.streams.Fill() // the clients of a retired one will come back
+	}
+	return p.sizer.ClaimedByStreams(state, fill)
+}
+
+// makeWayFor cuts a stream off if another client's would otherwise keep this one out for good.
+func (p *Pool) makeWayFor(client fair.Client) {
+	if len(p.idle) > 0 || len(p.streamLanes) == 0 {
+		return
+	}
+	state := p.state()
+	for _, in := range p.instances { // most of the lanes are such a client's, so one of its streams is soon found
+		s := anyOf(in.streams.inLanes)
+		if s != nil && in.Ready && p.sizer.YieldsLane(state, p.startable, p.streamLanes[s.client], p.streamLanes[client]) {
+			p.shares.Overloaded(time.Since(p.born))
+			s.abort()
+			s.end(s.leftBehind(exchange.ErrClosed))
+			return
+		}
+	}
+}
