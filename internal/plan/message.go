@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/pool"
@@ -13,8 +14,8 @@ import (
 )
 
 // A Message goes from one agent to another, and has one field set. Any message
-// may be lost or late: each states the whole situation, and the next replaces
-// it. Nobody changes a message once it is sent.
+// may be lost or late: each states all of what is active, and the next replaces it. Idle
+// functions are sent when they change; see package delta. Nobody changes a message once it is sent.
 type Message struct {
 	Report     *Report     // member to planner
 	Orders     *Orders     // planner to member
@@ -23,6 +24,7 @@ type Message struct {
 	Probe      *Probe
 	Relayed    *Relayed  `cbor:",omitempty"`
 	Openings   *Openings `cbor:",omitempty"` // planner to witness
+	Resend     *Resend   `cbor:",omitempty"`
 }
 
 // A Relayed message goes round a link that is cut.
@@ -40,6 +42,7 @@ type Beat struct {
 	// HoldStamp sums up those that the sender has.
 	Holds     []Hold
 	HoldStamp uint64
+	Delta     delta.Header `cbor:",omitzero"` // for the message's Functions
 }
 
 // A Copy is how much of a snapshot a node, or a site's best node, has.
@@ -136,6 +139,7 @@ type Orders struct {
 // An Order is for one function on one node.
 type Order struct {
 	Function  string
+	Idle      bool `cbor:",omitempty"` // the next order comes when there is a change
 	Instances int
 	Allowance pool.Allowance `cbor:",omitzero"`
 	// Keep is the node's part of the ready instances that make up the floor, or nil
@@ -221,6 +225,8 @@ type SiteReport struct {
 	Catalog     CatalogVersion `cbor:",omitzero"` // the planner's own
 	// Behind says that the planner cannot catch up with a newer one.
 	Behind bool `cbor:",omitempty"`
+	// Partial says that the planner is new, and has yet to come to some idle functions.
+	Partial bool `cbor:",omitempty"`
 }
 
 // A SiteSummary is one function's state in one site.
@@ -294,6 +300,7 @@ type Plan struct {
 // A SitePlan is for one function in one site.
 type SitePlan struct {
 	Function string
+	Idle     bool `cbor:",omitempty"` // the next plan comes when there is a change
 	Outlook  Outlook
 	Prepare  int  // instances to have images for, other sites' spill included
 	Keep     *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell

@@ -12,7 +12,8 @@ type View struct {
 	Now        time.Duration // from any fixed moment, on a clock that never goes back
 	Self, Site string        // the node that the planner runs on
 	Fleet      *Fleet
-	Functions  []*Function
+	Functions  []*Function          // those to plan now
+	ByName     map[string]*Function // all that are deployed; nil if those are Functions
 	Holds      interface {
 		// Current returns the function's newest hold, with no instances if it has ended.
 		Current(now time.Duration, function string) Hold
@@ -24,6 +25,9 @@ func (v View) Hold(function string) Hold { return v.Holds.Current(v.Now, functio
 
 // Function returns nil if none of that name is deployed.
 func (v View) Function(name string) *Function {
+	if v.ByName != nil {
+		return v.ByName[name]
+	}
 	for _, fn := range v.Functions {
 		if fn.Name == name {
 			return fn
@@ -35,10 +39,10 @@ func (v View) Function(name string) *Function {
 // An Observation is what the node sees of itself.
 type Observation struct {
 	Heat         *heat.Report // nil if it cannot be had
-	Functions    []Local
-	StandbyBytes int64 // as in Report
-	CacheBytes   int64 // as in Report
-	Draining     bool  // the node may be about to exit
+	Functions    []Local      // may leave out idle ones, which then stand as they were last seen
+	StandbyBytes int64        // as in Report
+	CacheBytes   int64        // as in Report
+	Draining     bool         // the node may be about to exit
 	Catalog      CatalogVersion
 	Reached      int64 // the revision up to which its catalog lacks no change
 	Offline      bool  // it has no session with etcd

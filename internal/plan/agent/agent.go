@@ -5,6 +5,7 @@
 package agent
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ type Agent struct {
 	random    *rand.Rand
 	fleet     *plan.Fleet
 	functions []*plan.Function
+	byName    map[string]*plan.Function
 	holds     holds
 	witness   witness
 	lag       catalogLag
@@ -57,7 +59,7 @@ type Agent struct {
 // New returns the agent of the named node, which must be in the fleet.
 func New(self string, fleet *plan.Fleet, policy plan.Policy, random *rand.Rand) *Agent {
 	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]functionHolds{}}, witness: witness{}}
-	a.member = reporter{Agent: a, decisions: member.New()}
+	a.member = reporter{Agent: a, decisions: member.New(), driftAt: map[string]time.Duration{}}
 	a.member.uplink = uplink{Follower: follow.New(tuning.SiteSlack), agent: a, role: plan.Planner}
 	a.SetFleet(fleet)
 	return a
@@ -77,7 +79,40 @@ func (a *Agent) SetFleet(fleet *plan.Fleet) {
 }
 
 // SetFunctions replaces the deployed functions. Their order must be stable.
-func (a *Agent) SetFunctions(functions []*plan.Function) { a.functions = functions }
+func (a *Agent) SetFunctions(functions []*plan.Function) {
+	before := a.functions
+	a.functions, a.byName = functions, make(map[string]*plan.Function, len(functions))
+	for _, fn := range functions {
+		a.byName[fn.Name] = fn
+	}
+	a.member.agenda.SetFunctions(functions)
+	if a.planner != nil {
+		a.planner.agenda.SetFunctions(functions)
+	}
+	if a.lead != nil {
+		a.lead.agenda.SetFunctions(functions)
+	}
+	if slices.ContainsFunc(before, func(fn *plan.Function) bool { return !a.deployed(fn.Name) }) {
+		a.dropDeleted()
+	}
+}
+
+// dropDeleted withdraws the reports, summaries, orders and plans of functions that are gone.
+func (a *Agent) dropDeleted() {
+	a.member.reports.Retain(a.deployed)
+	maps.DeleteFunc(a.member.driftAt, func(function string, _ time.Duration) bool { return !a.deployed(function) })
+	if p := a.planner; p != nil {
+		p.summaries.Retain(a.deployed)
+		for _, n := range p.nodes {
+			n.orders.Retain(a.deployed)
+		}
+	}
+	if l := a.lead; l != nil {
+		for _, p := range l.planners {
+			p.plans.Retain(a.deployed)
+		}
+	}
+}
 
 // Forget drops what was planned for a deleted function, so that the next one of
 // that name does not inherit its orders.
@@ -92,7 +127,7 @@ func (a *Agent) Forget(now time.Duration, function string) {
 }
 
 func (a *Agent) view(now time.Duration) plan.View {
-	return plan.View{Now: now, Self: a.self, Site: a.site, Fleet: a.fleet, Functions: a.functions, Holds: &a.holds}
+	return plan.View{Now: now, Self: a.self, Site: a.site, Fleet: a.fleet, Functions: a.functions, ByName: a.byName, Holds: &a.holds}
 }
 
 // Hold takes an explicit request, from a client or from the catalog.
@@ -267,6 +302,8 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 	case m.Plan != nil && a.planner != nil:
 		a.learn(now, m.Plan.Holds)
 		a.planner.hearPlan(now, from, m.Plan)
+	case m.Resend != nil:
+		a.resend(now, from.node, m.Resend)
 	case m.Openings != nil:
 		a.hearOpenings(now, from.node, m.Openings)
 	case m.Probe != nil:
@@ -308,7 +345,14 @@ func (a *Agent) hearProbe(now time.Duration, from sender, site string, probe pla
 
 // learn passes a new hold on without waiting for the next period.
 func (a *Agent) learn(now time.Duration, offered []plan.Hold) {
-	if !a.holds.learn(now, offered) {
+	news := false
+	for i, hold := range offered {
+		if a.holds.learn(now, offered[i:i+1]) {
+			a.wakeFunction(now, hold.Function)
+			news = true
+		}
+	}
+	if !news {
 		return
 	}
 	a.member.wake(now)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agenda"
+	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/fleet"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/tuning"
@@ -26,6 +28,8 @@ type lead struct {
 	sites     []*fleet.Site
 	siteMap   *fleet.Map
 	remeasure time.Duration
+
+	agenda agenda.Agenda
 }
 
 type plannerState struct {
@@ -33,30 +37,49 @@ type plannerState struct {
 	node    string
 	via     []string // the way that its last report came
 	heardAt time.Duration
+
+	summaries delta.Receiver[plan.SiteSummary]
+	plans     delta.Sender[plan.SitePlan]
 }
 
 func newLead(a *Agent, now time.Duration) *lead {
-	return &lead{Agent: a, since: now, decisions: fleet.New(a.policy)}
+	l := &lead{Agent: a, since: now, decisions: fleet.New(a.policy)}
+	l.agenda.SetFunctions(a.functions)
+	return l
 }
 
 func (l *lead) hearReport(now time.Duration, from sender, site string, report *plan.SiteReport) {
 	at, found := slices.BinarySearchFunc(l.planners, from.node, func(p *plannerState, node string) int {
 		return cmp.Or(cmp.Compare(p.Name, site), cmp.Compare(p.node, node))
 	})
-	if !found {
-		l.planners = slices.Insert(l.planners, at, &plannerState{node: from.node, Site: fleet.Site{Name: site}})
+	p := &plannerState{node: from.node, Site: fleet.Site{Name: site}}
+	if found {
+		p = l.planners[at]
 	}
-	p := l.planners[at]
+	meetsHold := l.meetsHold(p, report, now)
+	if !l.takeReport(now, p, report) {
+		l.askAgain(now, from, plan.SummaryTable, report.Delta)
+		return
+	}
+	if !found {
+		l.planners = slices.Insert(l.planners, at, p)
+	}
 	if p.Report == nil || report.Next < p.Report.Next {
 		l.within(now, tuning.SitePeriod)
 	}
 	if p.Report != nil && !slices.Equal(p.Report.Unreachable, report.Unreachable) {
 		l.remeasure = now
+		l.agenda.AllChanged()
 	}
-	if l.meetsHold(p, report, now) {
+	if meetsHold {
 		l.hurry(now)
 	}
-	p.Report, p.heardAt, p.via = report, now, from.via
+	latest := *report
+	latest.Functions = nil // each step fills in its own
+	if p.Report != nil {
+		latest.Functions = p.Report.Functions
+	}
+	p.Report, p.heardAt, p.via = &latest, now, from.via
 	if len(report.RoundTrips) > 0 {
 		if len(report.RoundTrips) > len(p.RoundTrips) {
 			l.remeasure = min(l.remeasure, now+tuning.FleetSlack)
@@ -82,10 +105,8 @@ func (l *lead) meetsHold(p *plannerState, next *plan.SiteReport, now time.Durati
 }
 
 func (p *plannerState) ready(function string) int {
-	for i := 0; p.Report != nil && i < len(p.Report.Functions); i++ {
-		if sum := &p.Report.Functions[i]; sum.Function == function {
-			return sum.Ready
-		}
+	if sum := p.summaries.Get(function); sum != nil {
+		return sum.Ready
 	}
 	return 0
 }
@@ -100,9 +121,13 @@ func (l *lead) step(now time.Duration) bool {
 			p.heardAt += now - max(l.due, p.heardAt)
 		}
 	}
+	heard := len(l.planners)
 	l.planners = slices.DeleteFunc(l.planners, func(p *plannerState) bool {
 		return now > p.heardAt+l.overdueAfter(p.Report.Beat)+tuning.FleetSlack
 	})
+	if len(l.planners) < heard {
+		l.agenda.AllChanged()
+	}
 	period := tuning.IdlePeriod
 	for _, p := range l.planners {
 		period = min(period, p.Report.Next)
@@ -116,7 +141,12 @@ func (l *lead) step(now time.Duration) bool {
 
 	plans := make([][]plan.SitePlan, len(l.sites))
 	if warm {
-		plans = l.decisions.Step(fleet.Input{View: l.view(now), Sites: l.sites, Map: l.siteMap, Doubtful: now < l.doubtUntil})
+		view := l.view(now)
+		view.Functions = l.chooseFunctions(now)
+		if l.agenda.Backlog() && now >= l.doubtUntil {
+			l.within(now, tuning.FleetPeriod)
+		}
+		plans = l.decisions.Step(fleet.Input{View: view, Sites: l.sites, Map: l.siteMap, Doubtful: now < l.doubtUntil})
 		l.offerSplitParts(now, plans)
 	}
 	at := 0
@@ -132,6 +162,7 @@ func (l *lead) step(now time.Duration) bool {
 			l.floorSplitPart(now, p, message.Functions)
 		}
 		l.listFurther(p, message.Functions)
+		l.trimPlan(now, p, message)
 		l.send(now, p.node, &plan.Message{Plan: message}, p.via...)
 	}
 	return len(l.planners) > 0
@@ -239,6 +270,9 @@ func (l *lead) chooseSites(now time.Duration) {
 		} else if cmp.Or(standing(p)-standing(speaker), l.fleet.Rank(speaker.node)-l.fleet.Rank(p.node)) > 0 {
 			sites[len(sites)-1], speaker = &p.Site, p
 		}
+	}
+	if !slices.Equal(sites, l.sites) {
+		l.agenda.AllChanged()
 	}
 	if !slices.Equal(sites, l.sites) || now >= l.remeasure {
 		l.sites, l.siteMap, l.remeasure = sites, fleet.NewMap(sites), now+5*time.Second

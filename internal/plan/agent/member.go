@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agenda"
+	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/member"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -17,6 +19,12 @@ type reporter struct {
 	uplink       uplink
 	plannerStamp uint64
 	alertUntil   time.Duration
+
+	agenda    agenda.Agenda
+	reports   delta.Sender[plan.NodeReport]
+	reportsTo string
+	driftAt   map[string]time.Duration // when each function's drift may next be reported
+	orders    delta.Receiver[plan.Order]
 }
 
 func (m *reporter) wake(now time.Duration) {
@@ -39,6 +47,7 @@ func (m *reporter) report(now time.Duration, seen plan.Observation) {
 	m.out.TestSpeed = append(m.out.TestSpeed, out.TestSpeed...)
 	out.Report.Beat = m.beat(now, period, m.plannerStamp)
 	out.Report.Catalog = seen.Catalog
+	m.trimReport(now, out.Report)
 	m.uplink.report(now, &plan.Message{Report: out.Report})
 }
 
@@ -69,7 +78,7 @@ func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Order
 		return
 	}
 	m.plannerStamp = orders.HoldStamp
-	for _, order := range orders.Functions {
+	for _, order := range m.ordersToObey(now, from, orders) {
 		if order.Routes == nil {
 			continue
 		}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agenda"
+	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/follow"
 	"github.com/forktree/forktree/internal/plan/site"
 	"github.com/forktree/forktree/internal/plan/tuning"
@@ -25,12 +27,22 @@ type planner struct {
 	uplink    uplink
 	leadStamp uint64
 	reporting schedule
+
+	agenda        agenda.Agenda
+	live          []*nodeState   // at the last step
+	compared      [2]plan.Report // scratch space for takeReport
+	summaries     delta.Sender[plan.SiteSummary]
+	summariesTo   string
+	summarizedAll bool
+	plans         delta.Receiver[plan.SitePlan]
 }
 
 type nodeState struct {
 	site.Node
 	via     []string // the way that its last report came
 	heardAt time.Duration
+	reports delta.Receiver[plan.NodeReport]
+	orders  delta.Sender[plan.Order]
 }
 
 func newPlanner(a *Agent, now time.Duration) *planner {
@@ -41,6 +53,12 @@ func newPlanner(a *Agent, now time.Duration) *planner {
 		distances: distances{Agent: a, known: map[string]time.Duration{}, contacts: map[string]string{}, unanswered: map[string]int{}},
 	}
 	p.uplink.setCandidates(a.fleet.Leads(), a.fleet.Relays())
+	p.agenda.SetFunctions(a.functions)
+	for _, fn := range a.functions {
+		if a.member.agenda.IsAwake(now, fn.Name) {
+			p.agenda.Wake(now, fn.Name)
+		}
+	}
 	return p
 }
 
@@ -48,12 +66,22 @@ func (p *planner) hearReport(now time.Duration, from sender, report *plan.Report
 	n := p.nodes[from.node]
 	if n == nil {
 		n = &nodeState{Node: site.Node{Name: from.node, Heat: p.member.decisions.Typical(), HeatAt: now - time.Minute}}
-		p.nodes[from.node] = n
+		n.Entries, p.nodes[from.node] = &n.reports, n
 	}
-	if n.Report == nil || p.decisions.HearReport(now, n.Report, report) || report.Next < n.Report.Next {
+	complete, pressing := p.takeReport(now, n, report)
+	if !complete {
+		p.askAgain(now, from, plan.ReportTable, report.Delta)
+		return
+	}
+	if n.Report == nil || pressing || report.Next < n.Report.Next {
 		p.reportSoon(now)
 	}
-	n.Report, n.heardAt, n.via = report, now, from.via
+	latest := *report
+	latest.Functions = nil // each step fills in its own
+	if n.Report != nil {
+		latest.Functions = n.Report.Functions
+	}
+	n.Report, n.heardAt, n.via = &latest, now, from.via
 	if report.Heat != nil {
 		n.Heat, n.HeatAt = *report.Heat, now
 	}
@@ -65,6 +93,7 @@ func (p *planner) hearPlan(now time.Duration, from sender, message *plan.Plan) {
 		return
 	}
 	p.leadStamp = message.HoldStamp
+	p.takePlans(now, from, message)
 	for _, next := range message.Functions {
 		if pressing, changed := p.decisions.HearPlan(next); pressing {
 			p.hurry(now)
@@ -108,7 +137,7 @@ func (p *planner) step(now time.Duration) {
 	for _, name := range p.fleet.Nodes(p.site) {
 		n := p.nodes[name]
 		switch {
-		case n != nil && now <= n.heardAt+p.overdueAfter(n.Report.Beat)+tuning.SiteSlack:
+		case n != nil && n.Report != nil && now <= n.heardAt+p.overdueAfter(n.Report.Beat)+tuning.SiteSlack:
 			live = append(live, n)
 			period = min(period, n.Report.Next)
 		case now < p.since+p.late.grace()+tuning.PlannerWarmUp && !p.lag.behind(now):
@@ -128,26 +157,41 @@ func (p *planner) step(now time.Duration) {
 	for _, n := range live {
 		in.Nodes = append(in.Nodes, &n.Node)
 	}
-	out := site.Output{Orders: make([][]plan.Order, len(live))}
+	var out site.Output
 	if warm {
-		out = p.decisions.Step(in)
+		out = p.decide(in, live)
+	} else {
+		p.setLive(nil)
 	}
 	p.log(out.Events)
 	p.testify(now, out.Events)
-	for i, n := range live {
-		p.send(now, n.Name, &plan.Message{Orders: &plan.Orders{Beat: p.beat(now, period, n.Report.HoldStamp), Functions: out.Orders[i]}}, n.via...)
+	for _, n := range live {
+		orders := &plan.Orders{Beat: p.beat(now, period, n.Report.HoldStamp)}
+		orders.Delta, orders.Functions = n.orders.Take(now)
+		p.send(now, n.Name, &plan.Message{Orders: orders}, n.via...)
 	}
 	p.distances.probe(now)
 	p.distances.check(now, out.Spill)
 	if in.Summarize {
-		p.reportToLead(now, max(period, tuning.FleetPeriod), len(live), out.Summaries)
+		p.reportToLead(now, max(period, tuning.FleetPeriod), len(live))
+		if p.agenda.Backlog() && !in.Doubtful {
+			p.within(now, tuning.FleetPeriod)
+			p.reporting.within(now, tuning.FleetPeriod)
+		}
 	}
 }
 
-func (p *planner) reportToLead(now, period time.Duration, nodes int, summaries []plan.SiteSummary) {
+func (p *planner) reportToLead(now, period time.Duration, nodes int) {
 	p.reporting.ran(now, period)
-	p.uplink.report(now, &plan.Message{SiteReport: &plan.SiteReport{
+	if lead := p.uplink.Leader(); lead != p.summariesTo {
+		p.summariesTo = lead
+		p.summaries.Restart()
+	}
+	p.summarizedAll = p.summarizedAll || !p.agenda.Unvisited()
+	report := &plan.SiteReport{
 		Beat: p.beat(now, period, p.leadStamp), Nodes: nodes, Catalog: p.lag.own, Behind: p.lag.behind(now),
-		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable, Functions: summaries,
-	}})
+		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable, Partial: !p.summarizedAll,
+	}
+	report.Delta, report.Functions = p.summaries.Take(now)
+	p.uplink.report(now, &plan.Message{SiteReport: report})
 }

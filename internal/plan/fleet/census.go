@@ -31,6 +31,8 @@ type function struct {
 
 	rightsSufficedAt time.Duration // see planOverflow
 
+	visits plan.Visits
+
 	// See needsStandIn.
 	standIn       bool
 	unservedSince time.Duration
@@ -73,6 +75,8 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 			standbyImports: map[string]string{}, reach: reach, servableAt: servableAt}
 		p.states[fn.Name] = f
 	}
+	f.visits.CatchUp(now, p.steppedAt,
+		&f.servableAt, &f.floorMetAt, &f.awaitingSince, &f.minimumMetAt, &f.rightsSufficedAt, &f.unservedSince, &f.reach.at)
 	c := &census{Input: in, policy: p.policy, function: f, fn: fn}
 	var service, calmService plan.MeanService
 	for i, site := range in.Sites {

@@ -16,6 +16,8 @@ import (
 type Planner struct {
 	policy plan.Policy
 	states map[string]*function
+
+	steppedAt time.Duration
 }
 
 // New returns a planner that remembers nothing.
@@ -45,6 +47,7 @@ func (p *Planner) Step(in Input) [][]plan.SitePlan {
 	for _, fn := range in.Functions {
 		p.census(in, fn).decide(plans)
 	}
+	p.steppedAt = in.Now
 	return plans
 }
 

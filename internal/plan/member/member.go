@@ -84,7 +84,7 @@ func (p *Planner) Step(v plan.View, seen plan.Observation) Output {
 			r.ScaleOut = &plan.ScaleOut{ID: open.ID, Wanted: open.Wanted, Age: open.Age + now - f.orderedAt}
 		}
 		report.Functions[i] = r
-		busy = busy || r.Entry.Active() || r.Imported.Active() || r.Copy == plan.Arriving || r.Live != r.Ready
+		busy = busy || r.Active()
 	}
 	if seen.Heat != nil {
 		measured := *seen.Heat
@@ -121,7 +121,7 @@ func (p *Planner) followCopy(v plan.View, f *function, local plan.Local) time.Du
 // testSpeed asks for a speed test if one is due, and the link is not needed for an image.
 func (p *Planner) testSpeed(v plan.View, functions []plan.NodeReport) (peers []string) {
 	needed := func(r plan.NodeReport) bool { return r.Copy == plan.Arriving || r.Entry.Surging() }
-	if len(functions) == 0 || p.lastHeat.Streams > 0 || slices.ContainsFunc(functions, needed) || !p.meter.TestDue(v.Now, p.lastHeat.IdleCPU) {
+	if len(v.Functions) == 0 || p.lastHeat.Streams > 0 || slices.ContainsFunc(functions, needed) || !p.meter.TestDue(v.Now, p.lastHeat.IdleCPU) {
 		return nil
 	}
 	return p.nextPeers(v)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/telemetry/event"
@@ -23,6 +24,8 @@ type Planner struct {
 	states    map[string]*function
 	standbyAt time.Duration // when standby copies may next be ordered
 	surgedAt  time.Duration // when any function's demand last surged
+	steppedAt time.Duration
+	stopping  bool // standby copies, at the last step
 }
 
 // New takes the last orders that this node had from an earlier planner. It carries
@@ -46,16 +49,19 @@ func (p *Planner) state(name string) *function {
 
 // A Node is the latest that is known of one of the site's nodes.
 type Node struct {
-	Name   string
-	Report *plan.Report
-	Heat   heat.Report // from the last report that had any
-	HeatAt time.Duration
+	Name    string
+	Report  *plan.Report                     // with the step's functions
+	Entries *delta.Receiver[plan.NodeReport] // of all functions; nil if Report has them all
+	Heat    heat.Report                      // from the last report that had any
+	HeatAt  time.Duration
 }
 
 // Input is all that a step goes by, beside what the planner remembers.
 type Input struct {
 	plan.View
 	Nodes []*Node // those that are reporting
+	// Deployed are all functions, with the idle ones that this step leaves out.
+	Deployed []*plan.Function
 	// Since is when the planner began to hear from them without a break.
 	Since time.Duration
 	// Doubtful says that it has been stalled, so that old reports may pass for new.
@@ -73,18 +79,20 @@ type Output struct {
 	Summaries []plan.SiteSummary // for the lead
 	Spill     []route.Site       // where any function's requests may be sent
 	Events    []event.Event
+	Changed   []string // functions that were left out, and should be in the next step
 }
 
 // A step is one call of Step.
 type step struct {
 	*Planner
 	Input
-	events []event.Event
+	events  []event.Event
+	changed []string
 }
 
 func (p *step) log(e event.Event) { p.events = append(p.events, e) }
 
-// Step plans every function.
+// Step plans the input's functions.
 func (p *Planner) Step(in Input) Output {
 	st, out := &step{Planner: p, Input: in}, Output{Orders: make([][]plan.Order, len(in.Nodes))}
 	surveys := make([]*survey, len(in.Functions))
@@ -99,7 +107,7 @@ func (p *Planner) Step(in Input) Output {
 			out.Summaries = append(out.Summaries, s.summary())
 		}
 	}
-	out.Events = st.events
+	out.Events, out.Changed, p.steppedAt = st.events, st.changed, in.Now
 	return out
 }
 

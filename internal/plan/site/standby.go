@@ -56,6 +56,7 @@ type standbyCopy struct {
 // planStandby adds to the orders that the surveys have made.
 func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
 	stop := p.noteUnrest(all)
+	p.noteStop(stop)
 	surveys := slices.DeleteFunc(slices.Clone(all), func(s *survey) bool { return plan.FunctionOf(s.fn.Name) != s.fn.Name })
 	for _, s := range surveys {
 		s.followStandbyCopies(stop)
@@ -63,8 +64,7 @@ func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
 	sites := p.standbySites(surveys)
 	worths := sites[memory].Worths()
 	if p.Now >= p.standbyAt && !stop {
-		p.standbyAt = p.Now + tuning.IdlePeriod
-		p.improveStandby(surveys, sites)
+		p.searchStandby(surveys)
 	}
 	for f, s := range surveys {
 		for _, n := range s.members {

@@ -43,6 +43,7 @@ type function struct {
 	rebalanceAt   time.Duration
 
 	standby standbyState
+	visits  plan.Visits
 
 	scaleOut   *plan.ScaleOut
 	openedAt   time.Duration
@@ -135,16 +136,16 @@ func (n *surveyed) worth() float64 {
 func (p *step) survey(fn *plan.Function) *survey {
 	now, live := p.Now, p.Nodes
 	s := &survey{step: p, function: p.state(fn.Name), fn: fn, hold: p.Hold(fn.Name)}
+	s.catchUp()
 	s.pins = s.hold.Pinned(func(node string) bool { return p.Fleet.SiteOf(node) == p.Site })
 	nodes := make([]surveyed, 0, len(live))
 	var service plan.MeanService
 	var startTimes []time.Duration
 	for i, state := range live {
-		at := slices.IndexFunc(state.Report.Functions, func(r plan.NodeReport) bool { return r.Function == fn.Name })
-		if at < 0 {
+		r := state.entry(fn.Name)
+		if r == nil {
 			continue
 		}
-		r := &state.Report.Functions[at]
 		nodes = append(nodes, surveyed{Node: state, NodeReport: r, index: i, current: r.Snapshot == fn.Snapshot})
 		n := &nodes[len(nodes)-1]
 		s.members = append(s.members, n)

@@ -1,0 +1,160 @@
+// Package agenda chooses the functions that a step of planning attends to, so that idle ones cost next to nothing.
+//
+// A function that is awake is in every step. An idle one is in the next step after it has changed, and then at
+// doubling gaps, which let the planners' waits run out and take in what has drifted, such as the nodes' free room.
+// journal/decisions/idle-functions.md has the evidence.
+package agenda
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// An Agenda belongs to one role of one node. Its zero value has no functions.
+type Agenda struct {
+	items  []item
+	byName map[string]*item
+}
+
+type item struct {
+	fn               *plan.Function
+	awakeUntil       time.Duration
+	next, gap        time.Duration
+	changed, visited bool
+}
+
+// SetFunctions replaces the functions. Those that are new or differ count as changed.
+func (a *Agenda) SetFunctions(functions []*plan.Function) {
+	if !slices.EqualFunc(a.items, functions, func(it item, fn *plan.Function) bool { return it.fn.Name == fn.Name }) {
+		before := a.byName
+		a.items, a.byName = make([]item, len(functions)), make(map[string]*item, len(functions))
+		for i, fn := range functions {
+			if known := before[fn.Name]; known != nil {
+				a.items[i] = *known
+			}
+			a.byName[fn.Name] = &a.items[i]
+		}
+	}
+	for i, fn := range functions {
+		it := &a.items[i]
+		it.changed = it.changed || it.fn != fn && !reflect.DeepEqual(it.fn, fn)
+		it.fn = fn
+	}
+}
+
+// Wake puts a function in every step for a while, with its canary and with those that it may call.
+func (a *Agenda) Wake(now time.Duration, name string) {
+	it := a.byName[name]
+	if it == nil || it.awakeUntil > now+tuning.StaysAwake-tuning.IdlePeriod {
+		return
+	}
+	it.awakeUntil = now + tuning.StaysAwake
+	a.Wake(now, plan.CompanionOf(name))
+	for _, callee := range it.fn.Calls {
+		a.Wake(now, callee)
+	}
+}
+
+// IsAwake reports whether the function was woken lately.
+func (a *Agenda) IsAwake(now time.Duration, name string) bool {
+	it := a.byName[name]
+	return it != nil && now < it.awakeUntil
+}
+
+// Changed puts a function in one of the next steps.
+func (a *Agenda) Changed(name string) {
+	if it := a.byName[name]; it != nil {
+		it.changed = true
+	}
+}
+
+// AllChanged is Changed for every function.
+func (a *Agenda) AllChanged() {
+	for i := range a.items {
+		a.items[i].changed = true
+	}
+}
+
+// Backlog reports whether some function that has changed is still waiting for a step.
+func (a *Agenda) Backlog() bool {
+	return slices.ContainsFunc(a.items, func(it item) bool { return it.changed })
+}
+
+// Unvisited reports whether some function has never been in a step.
+func (a *Agenda) Unvisited() bool {
+	return slices.ContainsFunc(a.items, func(it item) bool { return !it.visited })
+}
+
+// Round is the gap between the turns of a function that has long been idle.
+func (a *Agenda) Round() time.Duration {
+	return max(tuning.IdlePeriod, time.Duration(len(a.items))*tuning.IdleTurn)
+}
+
+// Urgent returns the functions that are in every step, in their order.
+func (a *Agenda) Urgent(now time.Duration) []*plan.Function { return a.functions(a.urgent(now)) }
+
+func (a *Agenda) urgent(now time.Duration) (indexes []int) {
+	for i := range a.items {
+		if now < a.items[i].awakeUntil {
+			indexes = append(indexes, i)
+		}
+	}
+	if len(a.items)-len(indexes) <= tuning.FewIdle {
+		indexes = indexes[:0]
+		for i := range a.items {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// Take returns those of Urgent, and the idle functions whose turn has come.
+func (a *Agenda) Take(now time.Duration) []*plan.Function {
+	chosen := a.urgent(now)
+	if len(chosen) < len(a.items) {
+		chosen = append(chosen, a.turns(now)...)
+		slices.Sort(chosen)
+	}
+	for _, i := range chosen {
+		it := &a.items[i]
+		it.gap = min(2*it.gap, a.Round())
+		if it.changed || now < it.awakeUntil {
+			it.gap = tuning.IdlePeriod
+		}
+		it.next, it.changed, it.visited = now+it.gap, false, true
+	}
+	return a.functions(chosen)
+}
+
+// turns puts those that have changed first, and then those that have waited longest.
+func (a *Agenda) turns(now time.Duration) []int {
+	var changed, due []int
+	for i := range a.items {
+		switch it := &a.items[i]; {
+		case now < it.awakeUntil:
+		case it.changed:
+			changed = append(changed, i)
+		case now >= it.next:
+			due = append(due, i)
+		}
+	}
+	first := func(count int, indexes []int, since func(*item) time.Duration) []int {
+		slices.SortStableFunc(indexes, func(i, j int) int { return cmp.Compare(since(&a.items[i]), since(&a.items[j])) })
+		return indexes[:min(count, len(indexes))]
+	}
+	changed = first(tuning.IdlePerStep-1, changed, func(it *item) time.Duration { return it.next - it.gap })
+	return append(changed, first(tuning.IdlePerStep-len(changed), due, func(it *item) time.Duration { return it.next })...)
+}
+
+func (a *Agenda) functions(indexes []int) []*plan.Function {
+	functions := make([]*plan.Function, len(indexes))
+	for i, at := range indexes {
+		functions[i] = a.items[at].fn
+	}
+	return functions
+}
