@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/telemetry/event"
@@ -95,7 +94,7 @@ func (n *node) gatherInstances(sink metrics.Sink, f *function, counts map[event.
 	sink.Gauge("last_copy_seconds", "What the last copy for demand took, scaled to the main image; 0 if none was timed.", r.Copy.Seconds())
 	sink.Gauge("quota", "The function's quota, for the whole fleet.", float64(record.Spec.Quota))
 	sink.Gauge("quota_rights", "The part of the quota that this node holds.", float64(status.Rights))
-	sink.Flag("stored_copy", "Whether this node's disk holds the main snapshot.", slices.Contains(n.depot.Stored(), record.Snapshot.ID()))
+	sink.Flag("stored_copy", "Whether this node's disk holds the main snapshot.", n.depot.Stores(record.Snapshot.ID()))
 	for _, mode := range forkModes {
 		class := event.Class{Kind: event.InstanceStarted, Function: f.name, Mode: mode}
 		sink.With("mode", mode).Counter("forks_total", "Instances started.", counts[class])

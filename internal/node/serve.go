@@ -110,7 +110,7 @@ func (n *node) Resume(ctx context.Context, cmd catalog.Command) error {
 }
 
 // State implements api.Backend.
-func (n *node) State() api.NodeState {
+func (n *node) State(function string) api.NodeState {
 	roles, cuts := n.loop.roles.Load(), n.loop.cuts.Load()
 	state := api.NodeState{
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
@@ -119,6 +119,10 @@ func (n *node) State() api.NodeState {
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
 	for _, f := range *n.loop.functions.Load() {
+		state.Instances = append(state.Instances, f.pool.Instances()...)
+		if function != "" && f.name != function {
+			continue
+		}
 		heard := f.heard.Load() // first, so that the pool is no older
 		status, counters := f.pool.Status(), f.front.Counters()
 		hold := cmp.Or(f.hold.Load(), &plan.Hold{})
@@ -129,7 +133,6 @@ func (n *node) State() api.NodeState {
 			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure, Held: hold.Instances, HoldOrder: hold.Order,
 			Readiness: f.readiness(), Heard: heard, Serves: f.mayServe(),
 		}
-		state.Instances = append(state.Instances, f.pool.Instances()...)
 	}
 	return state
 }

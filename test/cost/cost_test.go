@@ -147,6 +147,10 @@ func roleOf(node *local.Node) string {
 	if node.Voter {
 		return "voter"
 	}
+	return planningRole(node)
+}
+
+func planningRole(node *local.Node) string {
 	log, _ := os.ReadFile(node.LogPath())
 	line, _, _ := strings.Cut(string(log[max(bytes.LastIndex(log, []byte("planner=")), 0):]), "\n")
 	switch {

@@ -19,8 +19,8 @@ type Backend interface {
 	// catalog when it can, but works without it.
 	Scale(ctx context.Context, request catalog.ScaleOut) (catalog.ScaleResult, error)
 
-	// State is cheap enough to poll ten times a second.
-	State() NodeState
+	// State is cheap enough to poll ten times a second. Its Functions has only the named one, unless that is "".
+	State(function string) NodeState
 
 	// Drain takes the node out of service, and returns once it is empty. The
 	// drain goes on if ctx ends first. Resume undoes it.

@@ -127,12 +127,7 @@ func (s *Server) checkCopiesForTraffic(ctx context.Context, cmd catalog.Command,
 // whether it is out of reach altogether. A copy that is still being read counts.
 func (c census) shortOfCopies(r catalog.Revision) (text string, lost bool) {
 	id := r.Snapshot.ID().String()
-	var holders []string
-	for _, node := range c.status.Nodes {
-		if stores(node, id) || slices.Contains(node.Unverified, id) {
-			holders = append(holders, node.Name)
-		}
-	}
+	holders := c.holders[id]
 	switch {
 	case len(holders) == 0 && !c.hasCopy(id):
 		return "cannot be given traffic: " + r.Unreachable(), true

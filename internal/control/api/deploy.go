@@ -83,7 +83,7 @@ func (s *Server) rollout(ctx context.Context, given *apiv1.Command, percent *int
 func (s *Server) awaitGateways(ctx context.Context, function string) {
 	fanOut(ctx, s, s.config.Catalog.View().Members, func(ctx context.Context, node apiv1.NodeServiceClient) (bool, error) {
 		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			status, err := node.NodeStatus(ctx, &apiv1.NodeStatusRequest{})
+			status, err := node.NodeStatus(ctx, &apiv1.NodeStatusRequest{Function: function})
 			if err != nil || status.Functions[function] != nil {
 				return err == nil, err
 			}
@@ -140,4 +140,13 @@ func (s *Server) HasCopy(_ context.Context, request *apiv1.HasCopyRequest) (*api
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return &apiv1.HasCopyResponse{HasCopy: s.config.Publisher.HasCopy(id)}, nil
+}
+
+// Inventory implements StoreService.
+func (s *Server) Inventory(context.Context, *apiv1.InventoryRequest) (*apiv1.InventoryResponse, error) {
+	response := &apiv1.InventoryResponse{}
+	for _, id := range s.config.Publisher.Inventory() {
+		response.Snapshots = append(response.Snapshots, id[:])
+	}
+	return response, nil
 }

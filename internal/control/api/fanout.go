@@ -57,7 +57,13 @@ func askEach[T any](ctx context.Context, members []catalog.Member, ask func(ctx 
 }
 
 func (s *Server) statuses(ctx context.Context, members []catalog.Member) ([]*apiv1.NodeStatusResponse, []*apiv1.Unreachable) {
+	return s.statusesOf(ctx, members, "")
+}
+
+// statusesOf asks about one function, or about all if that is "".
+func (s *Server) statusesOf(ctx context.Context, members []catalog.Member, function string) (
+	[]*apiv1.NodeStatusResponse, []*apiv1.Unreachable) {
 	return fanOut(ctx, s, members, func(ctx context.Context, node apiv1.NodeServiceClient) (*apiv1.NodeStatusResponse, error) {
-		return node.NodeStatus(ctx, &apiv1.NodeStatusRequest{})
+		return node.NodeStatus(ctx, &apiv1.NodeStatusRequest{Function: function})
 	})
 }

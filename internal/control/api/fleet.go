@@ -21,7 +21,7 @@ func (s *Server) Tree(ctx context.Context, request *apiv1.TreeRequest) (*apiv1.T
 		}
 	}
 	wanted := func(function string) bool { return request.Function == "" || function == request.Function }
-	nodes, unreachable := s.statuses(ctx, s.config.Catalog.View().Members)
+	nodes, unreachable := s.statusesOf(ctx, s.config.Catalog.View().Members, request.Function)
 	tree := &apiv1.TreeResponse{Unreachable: unreachable}
 	// Two functions may have the very same snapshot, so an image's name for it does not decide.
 	snapshots := map[string]bool{}
@@ -88,27 +88,29 @@ func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.Sta
 
 // takeCensus names what does not answer, and never fails.
 func (s *Server) takeCensus(ctx context.Context) *apiv1.StatusResponse {
+	return s.takeCensusOf(ctx, "")
+}
+
+// takeCensusOf asks about one function, or about all if that is "".
+func (s *Server) takeCensusOf(ctx context.Context, function string) *apiv1.StatusResponse {
 	catalogError := s.catchUp(ctx)
 	view := s.config.Catalog.View()
-	status := &apiv1.StatusResponse{Members: describeMembers(view), Functions: describeFunctions(view), CatalogError: catalogError}
-	var ledger []catalog.Parcel
-	reading := newGroup()
-	reading.Go(func() {
-		if catalogError != "" {
-			return
-		}
+	status := &apiv1.StatusResponse{Members: describeMembers(view), CatalogError: catalogError}
+	if function == "" {
+		status.Functions = describeFunctions(view)
+	}
+	status.Nodes, status.Unreachable = s.statusesOf(ctx, view.Members, function)
+	if catalogError == "" && len(status.Unreachable) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
-		var err error
-		if ledger, err = s.config.Catalog.Ledger(ctx); err != nil {
+		ledger, err := s.config.Catalog.Ledger(ctx)
+		if err != nil {
 			status.CatalogError = err.Error()
 		}
-	})
-	status.Nodes, status.Unreachable = s.statuses(ctx, view.Members)
-	reading.Wait()
-	status.Stranded = stranded(ledger, status.Unreachable)
+		status.Stranded = stranded(ledger, status.Unreachable)
+	}
 	now := cmp.Or(agreedTime(status.Nodes, len(view.Members)), time.Now())
-	fleet := census{view, status, now}
+	fleet := newCensus(view, status, now, function)
 	status.Shortfalls, status.Readiness = fleet.shortfalls(), fleet.readiness()
 	status.Laggards = fleet.laggards()
 	return status

@@ -62,8 +62,8 @@ type ScaleOutGlance struct {
 	Reason  string    `json:"reason,omitempty"`
 }
 
-func (s *Server) glance() *Glance {
-	state, stats := s.config.Backend.State(), s.config.Depot.Stats()
+func (s *Server) glance(function string) *Glance {
+	state, stats := s.config.Backend.State(function), s.config.Depot.Stats()
 	g := &Glance{
 		Name: s.config.Name, Uptime: time.Since(s.started).Round(time.Millisecond).Seconds(),
 		Heat: float64(int(state.Heat*100)) / 100, Draining: state.Draining,
@@ -90,9 +90,11 @@ func (s *Server) glance() *Glance {
 		g.Functions[name] = fg
 	}
 	for _, instance := range state.Instances {
-		if fg := g.Functions[instance.Function]; instance.Ready {
+		switch fg := g.Functions[instance.Function]; {
+		case fg == nil:
+		case instance.Ready:
 			fg.Instances[instance.Mode]++
-		} else {
+		default:
 			fg.Instances["starting"]++
 		}
 	}

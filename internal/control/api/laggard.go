@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -67,7 +66,7 @@ func (s *Server) silentLaggards(ctx context.Context, function string, silent []*
 
 // laggards leaves out the silent nodes, which a status lists by themselves.
 func (c census) laggards() (list []*apiv1.Laggard) {
-	for _, name := range slices.Sorted(maps.Keys(c.view.Functions)) {
+	for _, name := range c.names {
 		list = append(list, laggardsOf(c.view.Functions[name], c.status.Nodes)...)
 	}
 	return list

@@ -17,7 +17,12 @@ import (
 
 // NodeStatus implements NodeService.
 func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest) (*apiv1.NodeStatusResponse, error) {
-	state, view, stats := s.config.Backend.State(), s.config.Catalog.View(), s.config.Depot.Stats()
+	state, view, stats := s.config.Backend.State(request.Function), s.config.Catalog.View(), s.config.Depot.Stats()
+	owners := ownersOf(view, request.Function)
+	unasked := func(id snapshot.ID) bool { return request.Function != "" && owners[id] == "" }
+	for _, traffic := range []map[snapshot.ID]map[string]int64{stats.BytesSent, stats.BytesReceived} {
+		maps.DeleteFunc(traffic, func(id snapshot.ID, _ map[string]int64) bool { return unasked(id) })
+	}
 	status := &apiv1.NodeStatusResponse{
 		Name: s.config.Name, Site: s.config.Site, Started: timestamppb.New(s.started),
 		Planner: state.Planner, LeadsPlanners: state.Leads, LeadsEtcd: s.config.Catalog.IsLeader(),
@@ -60,8 +65,11 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		}
 	}
 	for _, i := range s.config.Depot.Images() {
+		if unasked(i.ID) {
+			continue
+		}
 		image := &apiv1.Image{
-			Snapshot: i.ID.String(), Function: functionOf(view, i.ID), Node: s.config.Name, Site: s.config.Site,
+			Snapshot: i.ID.String(), Function: owners[i.ID], Node: s.config.Name, Site: s.config.Site,
 			ChunksHere: int32(i.Have), Chunks: int32(i.Total), Faults: int32(i.Faults),
 			Startable: i.Startable, Whole: i.Whole, Lazy: i.Lazy, Standby: i.Standby || i.Ahead,
 			Parents: i.Parents, LazyParent: i.LazyParent, Source: mainSource(i, stats.BytesReceived[i.ID]),
@@ -74,19 +82,24 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 	for _, id := range s.config.Depot.Verifying() { // first, so that one that is verified meanwhile is not missed
 		status.Unverified = append(status.Unverified, id.String())
 	}
-	for _, id := range s.config.Publisher.Copies() {
+	for _, id := range slices.DeleteFunc(s.config.Publisher.Copies(), unasked) {
 		status.Stored = append(status.Stored, id.String())
 	}
 	return status, nil
 }
 
-func functionOf(view *catalog.View, id snapshot.ID) string {
-	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
-		if slices.ContainsFunc(view.Functions[name].History(), func(p catalog.Publication) bool { return p.Snapshot == id }) {
-			return name
+// ownersOf names a function for each snapshot in the history of the given one, or of all if that is "".
+func ownersOf(view *catalog.View, function string) map[snapshot.ID]string {
+	names, owners := []string{function}, map[snapshot.ID]string{}
+	if function == "" {
+		names = slices.Sorted(maps.Keys(view.Functions))
+	}
+	for _, name := range slices.Backward(names) {
+		for _, p := range view.Functions[name].History() {
+			owners[p.Snapshot] = name
 		}
 	}
-	return ""
+	return owners
 }
 
 // mainSource picks among the image's own parents, because the counts also

@@ -46,13 +46,15 @@ type OverviewNode struct {
 const scaleOutsShown = 6
 
 func (s *Server) overview(r *http.Request) Overview {
-	swept, view := s.fleetSweep(), s.config.Catalog.View()
-	o := Overview{PeriodMillis: sweepPeriod(len(view.Members)).Milliseconds(), CatalogDown: swept.catalogDown}
+	view := s.config.Catalog.View()
+	o := Overview{PeriodMillis: sweepPeriod(len(view.Members)).Milliseconds()}
 	o.Functions = slices.Sorted(maps.Keys(view.Functions))
 	name := r.FormValue("function")
 	if !slices.Contains(o.Functions, name) {
 		name = cmp.Or(o.Functions...)
 	}
+	swept := s.fleetSweep(name)
+	o.CatalogDown = swept.catalogDown
 	answers := map[string]readiness.Node{}
 	o.ScaleOuts = requestedScaleOuts(view, name)
 	for _, m := range view.Members {

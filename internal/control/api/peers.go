@@ -42,7 +42,7 @@ func NewPeers(dial func(ctx context.Context, node string) (net.Conn, error)) *Pe
 			defer cancel()
 			return dial(ctx, string(node))
 		},
-		MaxIdleConnsPerHost: 2,
+		MaxIdleConnsPerHost: 8,
 		IdleConnTimeout:     30 * time.Second,
 	}}}
 }
@@ -55,7 +55,8 @@ func (p *Peers) node(name string) apiv1.NodeServiceClient {
 }
 
 func (p *Peers) store(name string) apiv1.StoreServiceClient {
-	return apiv1.NewStoreServiceClient(p.http, peerURL(name), connect.WithReadMaxBytes(maxAnswerBytes))
+	uncompressed := connect.WithAcceptCompression("gzip", nil, nil) // its answers are hashes
+	return apiv1.NewStoreServiceClient(p.http, peerURL(name), connect.WithReadMaxBytes(maxAnswerBytes), uncompressed)
 }
 
 func (p *Peers) follower(name string) apiv1.FollowServiceClient {
@@ -95,6 +96,18 @@ func (p *Peers) Store(ctx context.Context, node string, m snapshot.Manifest, sou
 func (p *Peers) HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, error) {
 	response, err := p.store(node).HasCopy(ctx, &apiv1.HasCopyRequest{Snapshot: id.String()})
 	return response.GetHasCopy(), plainError(err)
+}
+
+// Inventory implements publish.Peers.
+func (p *Peers) Inventory(ctx context.Context, node string) (ids []snapshot.ID, err error) {
+	response, err := p.store(node).Inventory(ctx, &apiv1.InventoryRequest{})
+	for _, id := range response.GetSnapshots() {
+		if len(id) != len(snapshot.ID{}) {
+			return nil, fmt.Errorf("%s lists a snapshot id of %d bytes", node, len(id))
+		}
+		ids = append(ids, snapshot.ID(id))
+	}
+	return ids, plainError(err)
 }
 
 // plainError keeps a peer's status code from passing for this node's own, and

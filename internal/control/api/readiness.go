@@ -1,9 +1,6 @@
 package api
 
 import (
-	"maps"
-	"slices"
-
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
@@ -36,7 +33,7 @@ func estimateReadiness(view *catalog.View, fn catalog.Function, answers map[stri
 
 // readiness has an estimate for each function.
 func (c census) readiness() (list []*apiv1.Readiness) {
-	for _, name := range slices.Sorted(maps.Keys(c.view.Functions)) {
+	for _, name := range c.names {
 		answers := map[string]readiness.Node{}
 		for _, node := range c.status.Nodes {
 			r := node.Functions[name].GetReadiness()

@@ -32,7 +32,7 @@ func (s *Server) OrderScale(ctx context.Context, request *apiv1.OrderScaleReques
 func (s *Server) orderScale(ctx context.Context, function string) int64 {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2+2*s.config.Catalog.ReadTime())
 	defer cancel()
-	order := s.config.Catalog.OrderHold(ctx, function, func() int64 { return s.config.Backend.State().Functions[function].HoldOrder })
+	order := s.config.Catalog.OrderHold(ctx, function, func() int64 { return s.config.Backend.State(function).Functions[function].HoldOrder })
 	s.config.Backend.NoteOrder(function, order)
 	return order
 }

@@ -106,8 +106,8 @@ func (s *Server) Peer() http.Handler {
 	mux.Handle(apiv1.NewFollowServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewStoreServiceHandler(s, handling(maxRequestBytes)))
-	mux.Handle("GET "+glancePath, answerJSON(func(*http.Request) *Glance { return s.glance() }))
-	mux.Handle("GET "+siteGlancesPath, answerJSON(func(*http.Request) []*Glance { return s.siteGlances() }))
+	mux.Handle("GET "+glancePath, answerJSON(func(r *http.Request) *Glance { return s.glance(r.FormValue("function")) }))
+	mux.Handle("GET "+siteGlancesPath, answerJSON(func(r *http.Request) []*Glance { return s.siteGlances(r.FormValue("function")) }))
 	return mux
 }
 

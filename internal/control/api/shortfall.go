@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +18,7 @@ func (s *Server) shortfallsOf(ctx context.Context, function string) (warnings []
 	if fn := s.config.Catalog.View().Functions[function]; fn.Spec.Min == 0 && len(fn.Windows) == 0 {
 		return nil
 	}
-	for _, shortfall := range s.takeCensus(ctx).Shortfalls {
+	for _, shortfall := range s.takeCensusOf(ctx, function).Shortfalls {
 		if shortfall.Function == function {
 			warnings = append(warnings, shortfall.Text)
 		}
@@ -27,16 +26,9 @@ func (s *Server) shortfallsOf(ctx context.Context, function string) (warnings []
 	return warnings
 }
 
-// A census is the fleet at one moment, as far as it answered.
-type census struct {
-	view   *catalog.View
-	status *apiv1.StatusResponse
-	now    time.Time
-}
-
 // shortfalls lists what the catalog asks for and the fleet cannot give.
 func (c census) shortfalls() (list []*apiv1.Shortfall) {
-	for _, name := range slices.Sorted(maps.Keys(c.view.Functions)) {
+	for _, name := range c.names {
 		fn := c.view.Functions[name]
 		add := func(future bool, format string, args ...any) {
 			list = append(list, &apiv1.Shortfall{Function: name, Future: future, Text: fmt.Sprintf(format, args...)})
@@ -64,7 +56,7 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 				add(true, "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
 			}
 		}
-		ready, wanted := c.count(name, func(i *apiv1.Instance) bool { return i.Ready }), minimum(fn, c.now)
+		ready, wanted := c.ready[name], minimum(fn, c.now)
 		if most, why := c.capacity(fn, c.now); ready < wanted && most < wanted {
 			add(false, "%s's %s cannot be met: it asks for %d instances, and %s", name, describeMinimum(fn, c.now), wanted, why)
 		} else if failure := c.failure(name); ready < max(wanted, min(most, c.awaited(name))) && failure != "" {
@@ -132,29 +124,13 @@ func (c census) capacity(fn catalog.Function, at time.Time) (most int, why strin
 	limit(room, "the nodes in service have room for %d; add nodes, or raise their --room", room)
 	limit(fitting, "the nodes in service have the memory and the software for %d; `forktree events` shows any that is unfit", fitting)
 
-	var others []string
-	taken := 0
-	for _, other := range slices.Sorted(maps.Keys(c.view.Functions)) {
-		g := c.view.Functions[other]
-		if n := max(c.count(other, func(*apiv1.Instance) bool { return true }), min(minimum(g, at), g.Spec.Quota)); other != name && n > 0 {
-			others, taken = append(others, other), taken+n
-		}
-	}
+	claimed := c.claimsAt(at)
+	taken := claimed.total - claimed.each[name]
+	others := slices.DeleteFunc(slices.Clone(claimed.names[:min(len(claimed.names), 9)]), func(other string) bool { return other == name })
 	left := max(min(free, room-taken), 0)
 	limit(left, "other functions (%s) leave it room for %d of the fleet's %d; lower their quotas, or add nodes",
 		strings.Join(others[:min(len(others), 8)], ", "), left, room)
 	return most, why
-}
-
-func (c census) count(function string, counts func(*apiv1.Instance) bool) (n int) {
-	for _, node := range c.status.Nodes {
-		for _, instance := range node.Instances {
-			if instance.Function == function && counts(instance) {
-				n++
-			}
-		}
-	}
-	return n
 }
 
 // awaited returns how many instances a scale request holds, or one if only requests wait.
@@ -172,9 +148,7 @@ func (c census) awaited(function string) (n int) {
 	return max(n, int(newest.GetHeld()))
 }
 
-func (c census) hasCopy(snapshot string) bool {
-	return slices.ContainsFunc(c.status.Nodes, func(node *apiv1.NodeStatusResponse) bool { return canSupply(node, snapshot) })
-}
+func (c census) hasCopy(snapshot string) bool { return c.supplied[snapshot] }
 
 // failure names a node whose last fork of the function failed, and says why.
 func (c census) failure(function string) string {

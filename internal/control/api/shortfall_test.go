@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
@@ -30,10 +31,10 @@ func TestStatusNamesAFunctionWithNoMinimumThatIsAwaitedAndCannotStart(t *testing
 		if c.state.HoldOrder > 0 {
 			failing.Held, failing.HoldOrder = 1, 1
 		}
-		fleet := census{view: view, status: &apiv1.StatusResponse{Nodes: []*apiv1.NodeStatusResponse{
+		fleet := newCensus(view, &apiv1.StatusResponse{Nodes: []*apiv1.NodeStatusResponse{
 			{Name: "a", Functions: map[string]*apiv1.FunctionState{"shop": failing}},
 			{Name: "b", Functions: map[string]*apiv1.FunctionState{"shop": c.state}, Instances: []*apiv1.Instance{{Function: "shop", Ready: c.ready}}},
-		}}}
+		}}, time.Time{}, "")
 		named := slices.ContainsFunc(fleet.shortfalls(), func(s *apiv1.Shortfall) bool { return !s.Future && strings.Contains(s.Text, "a: its hook failed") })
 		if named != c.named {
 			t.Errorf("while %s, status says %v", name, fleet.shortfalls())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,8 @@ import (
 // Glances are gathered only while somebody looks, and in two steps: the node
 // that serves the dashboard asks one relay in each site, which asks the rest.
 // Both steps are cached, so however many people watch, a node answers about one
-// small request a period, and no node has a connection to every other.
+// small request a period for each function that is watched,
+// and no node has a connection to every other.
 
 const (
 	glancePath, siteGlancesPath = "/glance", "/glances"
@@ -53,10 +55,33 @@ type sweep struct {
 	catalogDown bool
 }
 
+// sweeps are those about one function.
+type sweeps struct {
+	site  cached[[]*Glance]
+	fleet cached[sweep]
+}
+
+// functionsWatched bounds the functions whose sweeps are cached.
+const functionsWatched = 64
+
+func (s *sweeper) of(function string) *sweeps {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byFunction[function] == nil {
+		if s.byFunction == nil || len(s.byFunction) >= functionsWatched {
+			s.byFunction = map[string]*sweeps{}
+		}
+		s.byFunction[function] = &sweeps{}
+	}
+	return s.byFunction[function]
+}
+
+func about(function string) string { return "?function=" + url.QueryEscape(function) }
+
 type sweeper struct {
-	site   cached[[]*Glance]
-	fleet  cached[sweep]
-	relays sync.Map // for each site, the index of the member to ask first
+	mu         sync.Mutex
+	byFunction map[string]*sweeps
+	relays     sync.Map // for each site, the index of the member to ask first
 }
 
 func membersBySite(view *catalog.View) map[string][]catalog.Member {
@@ -67,24 +92,24 @@ func membersBySite(view *catalog.View) map[string][]catalog.Member {
 	return sites
 }
 
-func (s *Server) siteGlances() []*Glance {
+func (s *Server) siteGlances(function string) []*Glance {
 	view := s.config.Catalog.View()
 	// A little under the period, or a caller on that period would miss every other one.
-	return s.sweeper.site.get(sweepPeriod(len(view.Members))*3/4, func() []*Glance {
+	return s.sweeper.of(function).site.get(sweepPeriod(len(view.Members))*3/4, func() []*Glance {
 		glances, _ := askEach(context.Background(), membersBySite(view)[s.config.Site], func(_ context.Context, node string) (g *Glance, err error) {
 			if node == s.config.Name {
-				return s.glance(), nil
+				return s.glance(function), nil
 			}
 			g = new(Glance)
-			return g, s.config.Peers.getJSON(node, glancePath, glancePatience, g)
+			return g, s.config.Peers.getJSON(node, glancePath+about(function), glancePatience, g)
 		})
 		return glances
 	})
 }
 
-func (s *Server) fleetSweep() sweep {
+func (s *Server) fleetSweep(function string) sweep {
 	view := s.config.Catalog.View()
-	return s.sweeper.fleet.get(sweepPeriod(len(view.Members))*9/10, func() sweep {
+	return s.sweeper.of(function).fleet.get(sweepPeriod(len(view.Members))*9/10, func() sweep {
 		result := sweep{glances: map[string]*Glance{}}
 		var mu sync.Mutex
 		group := newGroup()
@@ -95,7 +120,7 @@ func (s *Server) fleetSweep() sweep {
 		})
 		for site, members := range membersBySite(view) {
 			group.Go(func() {
-				glances := s.askRelay(site, members)
+				glances := s.askRelay(site, members, function)
 				mu.Lock()
 				defer mu.Unlock()
 				for _, g := range glances {
@@ -109,14 +134,14 @@ func (s *Server) fleetSweep() sweep {
 }
 
 // askRelay gives up within about relayPatience. The next sweep carries on down the list.
-func (s *Server) askRelay(site string, members []catalog.Member) (glances []*Glance) {
+func (s *Server) askRelay(site string, members []catalog.Member, function string) (glances []*Glance) {
 	if site == s.config.Site {
-		return s.siteGlances()
+		return s.siteGlances(function)
 	}
 	first, _ := s.sweeper.relays.LoadOrStore(site, len(members)/2) // neither the planner nor a lead
 	began := time.Now()
 	for at := first.(int); at < first.(int)+relayTries && time.Since(began) < glancePatience; at++ {
-		if s.config.Peers.getJSON(members[at%len(members)].Name, siteGlancesPath, relayPatience, &glances) == nil {
+		if s.config.Peers.getJSON(members[at%len(members)].Name, siteGlancesPath+about(function), relayPatience, &glances) == nil {
 			return slices.DeleteFunc(glances, func(g *Glance) bool { return g == nil })
 		}
 		s.sweeper.relays.Store(site, (at+1)%len(members))

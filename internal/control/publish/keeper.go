@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
@@ -29,6 +31,11 @@ type keeper struct {
 	*Publisher
 	duty
 
+	// These belong to the repair loop, as does the rest unless the keeper is running.
+	running atomic.Bool
+	stop    context.CancelFunc
+	seenAt  int // the last tick at which this was a duty
+
 	missing    map[string]absence // listed nodes that lack a copy or do not answer
 	spare      string             // has a copy that could not be listed, if any does
 	nextVerify time.Time
@@ -45,24 +52,26 @@ type absence struct {
 }
 
 func newKeeper(p *Publisher, d duty) *keeper {
-	return &keeper{Publisher: p, duty: d, missing: map[string]absence{}, nextVerify: time.Now().Add(jitter(p.timing.verify))}
+	return &keeper{Publisher: p, duty: d, stop: func() {}, nextVerify: time.Now().Add(jitter(p.timing.verify))}
 }
 
-// run starts with a pause on a node that stands by, since a whole fleet
-// becomes holders within a second or two of a spike.
-func (k *keeper) run(ctx context.Context) {
-	for ctx.Err() == nil {
+// start attends to the snapshot once, in the background.
+func (k *keeper) start(ctx context.Context, running *sync.WaitGroup) {
+	ctx, stop := context.WithCancel(ctx)
+	k.stop = stop
+	k.running.Store(true)
+	running.Go(func() {
+		defer k.running.Store(false)
+		defer stop()
 		view := k.config.Catalog.View()
 		switch revision, kept := view.Functions[k.function].RevisionOf(k.snapshot); {
 		case !kept:
-			poll.Sleep(ctx, k.timing.tick) // until it is stopped, or the snapshot is published again
 		case slices.Contains(revision.Stored, k.config.Name):
 			k.report(ctx, k.keep(ctx, view, revision))
-			poll.Sleep(ctx, k.timing.tick)
-		case k.sleepUnlessRelisted(ctx, k.standbyPause(view, revision), revision.Stored):
-			k.report(ctx, k.standBy(ctx, k.config.Catalog.View(), revision))
+		default:
+			k.report(ctx, k.standBy(ctx, view, revision))
 		}
-	}
+	})
 }
 
 // listed names the nodes that store the snapshot, as far as this one has heard.
@@ -71,24 +80,16 @@ func (k *keeper) listed() []string {
 	return revision.Stored
 }
 
-func (k *keeper) standbyPause(view *catalog.View, revision catalog.Revision) time.Duration {
-	if len(k.missing) >= len(revision.Stored) {
-		return k.timing.tick
-	}
-	return jitter(max(2*k.timing.tick, standbyPeriodPerMember*time.Duration(len(view.Members))))
+func (p *Publisher) standbyPeriod(view *catalog.View) time.Duration {
+	return max(2*p.timing.tick, standbyPeriodPerMember*time.Duration(len(view.Members)))
 }
 
-// sleepUnlessRelisted returns false early if the snapshot's listed nodes change.
-func (k *keeper) sleepUnlessRelisted(ctx context.Context, pause time.Duration, stored []string) bool {
-	for end := time.Now().Add(pause); time.Now().Before(end); {
-		if !poll.Sleep(ctx, min(k.timing.tick, time.Until(end))) {
-			return false
-		}
-		if !slices.Equal(stored, k.listed()) {
-			return false
-		}
+// probeGap is how old an inventory may be. A node that stands by asks often only once every listed copy is missing.
+func (k *keeper) probeGap(view *catalog.View, revision catalog.Revision) time.Duration {
+	if slices.Contains(revision.Stored, k.config.Name) || len(k.missing) >= len(revision.Stored) {
+		return k.timing.tick / 2
 	}
-	return true
+	return k.standbyPeriod(view)
 }
 
 func (k *keeper) keep(ctx context.Context, view *catalog.View, revision catalog.Revision) error {
@@ -234,13 +235,16 @@ func (k *keeper) watch(ctx context.Context, view *catalog.View, revision catalog
 			missing[node], overdue = a, append(overdue, node)
 			continue
 		}
-		hasCopy, err := k.probe(ctx, node, k.snapshot)
-		if hasCopy {
+		has := k.inventories.await(ctx, node, time.Now().Add(-k.probeGap(view, revision)))
+		if has.copies[k.snapshot] {
 			continue
+		}
+		if !known && !has.silentSince.IsZero() {
+			a.since = has.silentSince
 		}
 		missing[node] = a
 		patience := k.timing.lacking
-		if err != nil {
+		if has.err != nil {
 			patience = k.timing.unreachable
 		}
 		if a.probes >= minProbes && time.Since(a.since) > patience {

@@ -28,6 +28,8 @@ type Peers interface {
 	Store(ctx context.Context, node string, m snapshot.Manifest, sources []string) error
 	// HasCopy calls the node's Publisher.HasCopy.
 	HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, error)
+	// Inventory calls the node's Publisher.Inventory.
+	Inventory(ctx context.Context, node string) ([]snapshot.ID, error)
 }
 
 // Config connects a publisher to its node.
@@ -96,6 +98,8 @@ type Publisher struct {
 	timing  timing
 	shelf   *shelf
 	warmUps admission
+	// inventories are those of the nodes that store what this one helps to keep.
+	inventories inventories
 	// republishing admits the warm-ups that no operator has asked for.
 	republishing chan struct{}
 	failures     failures
@@ -116,6 +120,7 @@ func New(config Config) *Publisher {
 	}
 	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), republishing: make(chan struct{}, republishesAtOnce)}
 	p.warmUps.available, p.failures.last = reserve.Available, map[string]string{}
+	p.inventories.ask, p.inventories.nodes = p.askInventory, map[string]*inventoryState{}
 	for lane := range p.moving {
 		p.moving[lane] = make(chan struct{}, 1)
 	}

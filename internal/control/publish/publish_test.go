@@ -34,7 +34,8 @@ type fleet map[string]*member
 type member struct {
 	*Publisher
 	addr   string
-	frozen atomic.Bool // calls to it hang
+	frozen atomic.Bool  // calls to it hang
+	calls  atomic.Int64 // from other members
 	onStep func(label string)
 }
 
@@ -68,6 +69,7 @@ func newFleet(t *testing.T, names ...string) fleet {
 }
 
 func (f fleet) reach(ctx context.Context, node string) error {
+	f[node].calls.Add(1)
 	if f[node].frozen.Load() {
 		<-ctx.Done()
 		return ctx.Err()
@@ -82,6 +84,13 @@ func (f fleet) Store(ctx context.Context, node string, m snapshot.Manifest, sour
 func (f fleet) HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, error) {
 	err := f.reach(ctx, node)
 	return err == nil && f[node].HasCopy(id), err
+}
+
+func (f fleet) Inventory(ctx context.Context, node string) ([]snapshot.ID, error) {
+	if err := f.reach(ctx, node); err != nil {
+		return nil, err
+	}
+	return f[node].Inventory(), nil
 }
 
 func (f fleet) holders(m snapshot.Manifest) (names []string) {

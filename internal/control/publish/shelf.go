@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -59,7 +58,7 @@ func (s *shelf) update(id snapshot.ID, change func(*copyState)) {
 }
 
 func (s *shelf) sound(id snapshot.ID) bool {
-	if !slices.Contains(s.depot.Stored(), id) {
+	if !s.depot.Stores(id) {
 		return false // perhaps a bad chunk was met while serving it
 	}
 	now := s.stamp(id)

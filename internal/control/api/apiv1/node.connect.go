@@ -44,6 +44,8 @@ const (
 	StoreServiceStoreProcedure = "/forktree.v1.StoreService/Store"
 	// StoreServiceHasCopyProcedure is the fully-qualified name of the StoreService's HasCopy RPC.
 	StoreServiceHasCopyProcedure = "/forktree.v1.StoreService/HasCopy"
+	// StoreServiceInventoryProcedure is the fully-qualified name of the StoreService's Inventory RPC.
+	StoreServiceInventoryProcedure = "/forktree.v1.StoreService/Inventory"
 )
 
 // NodeServiceClient is a client for the forktree.v1.NodeService service.
@@ -192,6 +194,8 @@ type StoreServiceClient interface {
 	Store(context.Context, *StoreRequest) (*StoreResponse, error)
 	// HasCopy says whether the node has a stored copy that it believes sound.
 	HasCopy(context.Context, *HasCopyRequest) (*HasCopyResponse, error)
+	// Inventory lists every snapshot of which HasCopy would say so.
+	Inventory(context.Context, *InventoryRequest) (*InventoryResponse, error)
 }
 
 // NewStoreServiceClient constructs a client for the forktree.v1.StoreService service. By default,
@@ -217,13 +221,20 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("HasCopy")),
 			connect.WithClientOptions(opts...),
 		),
+		inventory: connect.NewClient[InventoryRequest, InventoryResponse](
+			httpClient,
+			baseURL+StoreServiceInventoryProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Inventory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // storeServiceClient implements StoreServiceClient.
 type storeServiceClient struct {
-	store   *connect.Client[StoreRequest, StoreResponse]
-	hasCopy *connect.Client[HasCopyRequest, HasCopyResponse]
+	store     *connect.Client[StoreRequest, StoreResponse]
+	hasCopy   *connect.Client[HasCopyRequest, HasCopyResponse]
+	inventory *connect.Client[InventoryRequest, InventoryResponse]
 }
 
 // Store calls forktree.v1.StoreService.Store.
@@ -244,12 +255,23 @@ func (c *storeServiceClient) HasCopy(ctx context.Context, req *HasCopyRequest) (
 	return nil, err
 }
 
+// Inventory calls forktree.v1.StoreService.Inventory.
+func (c *storeServiceClient) Inventory(ctx context.Context, req *InventoryRequest) (*InventoryResponse, error) {
+	response, err := c.inventory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StoreServiceHandler is an implementation of the forktree.v1.StoreService service.
 type StoreServiceHandler interface {
 	// Store returns once the node has a verified copy synced to disk.
 	Store(context.Context, *StoreRequest) (*StoreResponse, error)
 	// HasCopy says whether the node has a stored copy that it believes sound.
 	HasCopy(context.Context, *HasCopyRequest) (*HasCopyResponse, error)
+	// Inventory lists every snapshot of which HasCopy would say so.
+	Inventory(context.Context, *InventoryRequest) (*InventoryResponse, error)
 }
 
 // NewStoreServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -271,12 +293,20 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("HasCopy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceInventoryHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceInventoryProcedure,
+		svc.Inventory,
+		connect.WithSchema(storeServiceMethods.ByName("Inventory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/forktree.v1.StoreService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StoreServiceStoreProcedure:
 			storeServiceStoreHandler.ServeHTTP(w, r)
 		case StoreServiceHasCopyProcedure:
 			storeServiceHasCopyHandler.ServeHTTP(w, r)
+		case StoreServiceInventoryProcedure:
+			storeServiceInventoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -292,4 +322,8 @@ func (UnimplementedStoreServiceHandler) Store(context.Context, *StoreRequest) (*
 
 func (UnimplementedStoreServiceHandler) HasCopy(context.Context, *HasCopyRequest) (*HasCopyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.StoreService.HasCopy is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Inventory(context.Context, *InventoryRequest) (*InventoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.StoreService.Inventory is not implemented"))
 }

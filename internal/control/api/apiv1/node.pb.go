@@ -26,7 +26,9 @@ const (
 type NodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Fill in Image.chunk_bitmap.
-	ChunkBitmaps  bool `protobuf:"varint,1,opt,name=chunk_bitmaps,json=chunkBitmaps,proto3" json:"chunk_bitmaps,omitempty"`
+	ChunkBitmaps bool `protobuf:"varint,1,opt,name=chunk_bitmaps,json=chunkBitmaps,proto3" json:"chunk_bitmaps,omitempty"`
+	// If set, leave out the other functions' states, images, stored copies and traffic. All instances are listed.
+	Function      string `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *NodeStatusRequest) GetChunkBitmaps() bool {
 		return x.ChunkBitmaps
 	}
 	return false
+}
+
+func (x *NodeStatusRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
 }
 
 type NodeStatusResponse struct {
@@ -1798,6 +1807,86 @@ func (x *HasCopyResponse) GetHasCopy() bool {
 	return false
 }
 
+type InventoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryRequest) Reset() {
+	*x = InventoryRequest{}
+	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryRequest) ProtoMessage() {}
+
+func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
+func (*InventoryRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{18}
+}
+
+type InventoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots     [][]byte               `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryResponse) Reset() {
+	*x = InventoryResponse{}
+	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryResponse) ProtoMessage() {}
+
+func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryResponse.ProtoReflect.Descriptor instead.
+func (*InventoryResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *InventoryResponse) GetSnapshots() [][]byte {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 type FitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
@@ -1807,7 +1896,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	mi := &file_forktree_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1908,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	mi := &file_forktree_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1921,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FitRequest) GetManifest() []byte {
@@ -1853,7 +1942,7 @@ type FitResponse struct {
 
 func (x *FitResponse) Reset() {
 	*x = FitResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	mi := &file_forktree_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1954,7 @@ func (x *FitResponse) String() string {
 func (*FitResponse) ProtoMessage() {}
 
 func (x *FitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	mi := &file_forktree_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1967,7 @@ func (x *FitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitResponse.ProtoReflect.Descriptor instead.
 func (*FitResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FitResponse) GetNode() string {
@@ -1899,9 +1988,10 @@ var File_forktree_v1_node_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
+	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"T\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\x9d\v\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\"\x9d\v\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -2082,7 +2172,10 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x0eHasCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\",\n" +
 	"\x0fHasCopyResponse\x12\x19\n" +
-	"\bhas_copy\x18\x01 \x01(\bR\ahasCopy\"(\n" +
+	"\bhas_copy\x18\x01 \x01(\bR\ahasCopy\"\x12\n" +
+	"\x10InventoryRequest\"1\n" +
+	"\x11InventoryResponse\x12\x1c\n" +
+	"\tsnapshots\x18\x01 \x03(\fR\tsnapshots\"(\n" +
 	"\n" +
 	"FitRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"7\n" +
@@ -2093,10 +2186,11 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"NodeStatus\x12\x1e.forktree.v1.NodeStatusRequest\x1a\x1f.forktree.v1.NodeStatusResponse\x12A\n" +
 	"\x06Events\x12\x1a.forktree.v1.EventsRequest\x1a\x1b.forktree.v1.EventsResponse\x128\n" +
-	"\x03Fit\x12\x17.forktree.v1.FitRequest\x1a\x18.forktree.v1.FitResponse2\x94\x01\n" +
+	"\x03Fit\x12\x17.forktree.v1.FitRequest\x1a\x18.forktree.v1.FitResponse2\xe0\x01\n" +
 	"\fStoreService\x12>\n" +
 	"\x05Store\x12\x19.forktree.v1.StoreRequest\x1a\x1a.forktree.v1.StoreResponse\x12D\n" +
-	"\aHasCopy\x12\x1b.forktree.v1.HasCopyRequest\x1a\x1c.forktree.v1.HasCopyResponseB9Z7github.com/forktree/forktree/internal/control/api/apiv1b\x06proto3"
+	"\aHasCopy\x12\x1b.forktree.v1.HasCopyRequest\x1a\x1c.forktree.v1.HasCopyResponse\x12J\n" +
+	"\tInventory\x12\x1d.forktree.v1.InventoryRequest\x1a\x1e.forktree.v1.InventoryResponseB9Z7github.com/forktree/forktree/internal/control/api/apiv1b\x06proto3"
 
 var (
 	file_forktree_v1_node_proto_rawDescOnce sync.Once
@@ -2110,7 +2204,7 @@ func file_forktree_v1_node_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_node_proto_rawDescData
 }
 
-var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_forktree_v1_node_proto_goTypes = []any{
 	(*NodeStatusRequest)(nil),     // 0: forktree.v1.NodeStatusRequest
 	(*NodeStatusResponse)(nil),    // 1: forktree.v1.NodeStatusResponse
@@ -2130,48 +2224,52 @@ var file_forktree_v1_node_proto_goTypes = []any{
 	(*StoreResponse)(nil),         // 15: forktree.v1.StoreResponse
 	(*HasCopyRequest)(nil),        // 16: forktree.v1.HasCopyRequest
 	(*HasCopyResponse)(nil),       // 17: forktree.v1.HasCopyResponse
-	(*FitRequest)(nil),            // 18: forktree.v1.FitRequest
-	(*FitResponse)(nil),           // 19: forktree.v1.FitResponse
-	nil,                           // 20: forktree.v1.NodeStatusResponse.FunctionsEntry
-	nil,                           // 21: forktree.v1.NodeStatusResponse.RepublishFailuresEntry
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*InventoryRequest)(nil),      // 18: forktree.v1.InventoryRequest
+	(*InventoryResponse)(nil),     // 19: forktree.v1.InventoryResponse
+	(*FitRequest)(nil),            // 20: forktree.v1.FitRequest
+	(*FitResponse)(nil),           // 21: forktree.v1.FitResponse
+	nil,                           // 22: forktree.v1.NodeStatusResponse.FunctionsEntry
+	nil,                           // 23: forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
 }
 var file_forktree_v1_node_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.NodeStatusResponse.instances:type_name -> forktree.v1.Instance
-	20, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
+	22, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
 	5,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
 	6,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
-	22, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
-	22, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
-	21, // 6: forktree.v1.NodeStatusResponse.republish_failures:type_name -> forktree.v1.NodeStatusResponse.RepublishFailuresEntry
-	22, // 7: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
+	24, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
+	24, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
+	23, // 6: forktree.v1.NodeStatusResponse.republish_failures:type_name -> forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	24, // 7: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
 	4,  // 8: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
-	23, // 9: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
-	23, // 10: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
-	23, // 11: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
+	25, // 9: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
+	25, // 10: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
+	25, // 11: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
 	7,  // 12: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
 	10, // 13: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	22, // 14: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	22, // 15: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	23, // 16: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	24, // 14: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	24, // 15: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	25, // 16: forktree.v1.Event.took:type_name -> google.protobuf.Duration
 	11, // 17: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	23, // 18: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
+	25, // 18: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
 	12, // 19: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
 	13, // 20: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
 	3,  // 21: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
 	0,  // 22: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
 	8,  // 23: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	18, // 24: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
+	20, // 24: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
 	14, // 25: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
 	16, // 26: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	1,  // 27: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	9,  // 28: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	19, // 29: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
-	15, // 30: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	17, // 31: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
+	18, // 27: forktree.v1.StoreService.Inventory:input_type -> forktree.v1.InventoryRequest
+	1,  // 28: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	9,  // 29: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	21, // 30: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
+	15, // 31: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	17, // 32: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	19, // 33: forktree.v1.StoreService.Inventory:output_type -> forktree.v1.InventoryResponse
+	28, // [28:34] is the sub-list for method output_type
+	22, // [22:28] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2189,7 +2287,7 @@ func file_forktree_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_node_proto_rawDesc), len(file_forktree_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,78 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+)
+
+// A census is the fleet at one moment, as far as it answered.
+type census struct {
+	view   *catalog.View
+	status *apiv1.StatusResponse
+	now    time.Time
+
+	names       []string            // the functions that the nodes were asked about, sorted
+	live, ready map[string]int      // instances, by function
+	supplied    map[string]bool     // the snapshots that some node can supply
+	holders     map[string][]string // by snapshot, the nodes that store it or are still reading it
+	claims      map[time.Time]*claims
+}
+
+// newCensus takes the one function that the nodes were asked about, or "" for all.
+func newCensus(view *catalog.View, status *apiv1.StatusResponse, now time.Time, function string) census {
+	c := census{
+		view: view, status: status, now: now, live: map[string]int{}, ready: map[string]int{},
+		supplied: map[string]bool{}, holders: map[string][]string{}, claims: map[time.Time]*claims{},
+	}
+	if _, deployed := view.Functions[function]; deployed {
+		c.names = []string{function}
+	} else if function == "" {
+		c.names = slices.Sorted(maps.Keys(view.Functions))
+	}
+	for _, node := range status.Nodes {
+		for _, instance := range node.Instances {
+			c.live[instance.Function]++
+			if instance.Ready {
+				c.ready[instance.Function]++
+			}
+		}
+		for _, image := range node.Images {
+			c.supplied[image.Snapshot] = c.supplied[image.Snapshot] || image.Whole
+		}
+		for _, id := range node.Stored {
+			c.supplied[id] = true
+		}
+		for _, id := range slices.Concat(node.Stored, node.Unverified) {
+			if !slices.Contains(c.holders[id], node.Name) {
+				c.holders[id] = append(c.holders[id], node.Name)
+			}
+		}
+	}
+	return c
+}
+
+// claims are the room that functions have, or will need for their minimums.
+type claims struct {
+	names []string // of those with any, sorted
+	each  map[string]int
+	total int
+}
+
+func (c census) claimsAt(at time.Time) *claims {
+	if c.claims[at] == nil {
+		all := &claims{each: map[string]int{}}
+		for name, fn := range c.view.Functions {
+			if n := max(c.live[name], min(minimum(fn, at), fn.Spec.Quota)); n > 0 {
+				all.each[name] = n
+				all.total += n
+			}
+		}
+		all.names = slices.Sorted(maps.Keys(all.each))
+		c.claims[at] = all
+	}
+	return c.claims[at]
+}
