@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math/bits"
 	"reflect"
 	"time"
 
@@ -28,9 +29,9 @@ const (
 	PlanTable
 )
 
-// Active reports whether the node has traffic, a copy or a start for the function.
+// Active reports whether the node has traffic or a copy for the function.
 func (r *NodeReport) Active() bool {
-	return r.Entry.Active() || r.Imported.Active() || r.Copy == Arriving || r.Live != r.Ready
+	return r.Entry.Active() || r.Imported.Active() || r.Copy == Arriving
 }
 
 // IsNews reports whether the entry differs from an earlier one by more than drift.
@@ -60,7 +61,8 @@ func (p *SitePlan) IsNews(was *SitePlan) bool {
 	return isNews(was, p, func(p *SitePlan) {
 		var spill []route.Site
 		for _, site := range p.Spill {
-			spill = append(spill, route.Site{Nodes: site.Nodes})
+			magnitude := time.Duration(bits.Len64(uint64(site.RoundTrip / (4 * time.Millisecond))))
+			spill = append(spill, route.Site{Nodes: site.Nodes, RoundTrip: magnitude})
 		}
 		p.Outlook.FleetRoom, p.Spill = 0, spill
 	})

@@ -17,8 +17,9 @@ import (
 
 // An Agenda belongs to one role of one node. Its zero value has no functions.
 type Agenda struct {
-	items  []item
-	byName map[string]*item
+	items       []item
+	byName      map[string]*item
+	pausedUntil time.Duration
 }
 
 type item struct {
@@ -50,7 +51,7 @@ func (a *Agenda) SetFunctions(functions []*plan.Function) {
 // Wake puts a function in every step for a while, with its canary and with those that it may call.
 func (a *Agenda) Wake(now time.Duration, name string) {
 	it := a.byName[name]
-	if it == nil || it.awakeUntil > now+tuning.StaysAwake-tuning.IdlePeriod {
+	if it == nil || it.awakeUntil > now+tuning.StaysAwake-tuning.FleetPeriod {
 		return
 	}
 	it.awakeUntil = now + tuning.StaysAwake
@@ -80,9 +81,17 @@ func (a *Agenda) AllChanged() {
 	}
 }
 
+// Pause has the idle functions wait a little, unless they just have. It is for when a node or a site has gone silent.
+// That is mostly late, or between planners, and all of its idle instances would be started anew for nothing.
+func (a *Agenda) Pause(now time.Duration) {
+	if a.pausedUntil == 0 || now > a.pausedUntil+tuning.IdlePause {
+		a.pausedUntil = now + tuning.IdlePause
+	}
+}
+
 // Backlog reports whether some function that has changed is still waiting for a step.
-func (a *Agenda) Backlog() bool {
-	return slices.ContainsFunc(a.items, func(it item) bool { return it.changed })
+func (a *Agenda) Backlog(now time.Duration) bool {
+	return now >= a.pausedUntil && slices.ContainsFunc(a.items, func(it item) bool { return it.changed && now >= it.awakeUntil })
 }
 
 // Unvisited reports whether some function has never been in a step.
@@ -94,6 +103,9 @@ func (a *Agenda) Unvisited() bool {
 func (a *Agenda) Round() time.Duration {
 	return max(tuning.IdlePeriod, time.Duration(len(a.items))*tuning.IdleTurn)
 }
+
+// Crowded reports whether the functions are too many for each to have a turn in every idle period.
+func (a *Agenda) Crowded() bool { return a.Round() > tuning.IdlePeriod }
 
 // Urgent returns the functions that are in every step, in their order.
 func (a *Agenda) Urgent(now time.Duration) []*plan.Function { return a.functions(a.urgent(now)) }
@@ -116,7 +128,7 @@ func (a *Agenda) urgent(now time.Duration) (indexes []int) {
 // Take returns those of Urgent, and the idle functions whose turn has come.
 func (a *Agenda) Take(now time.Duration) []*plan.Function {
 	chosen := a.urgent(now)
-	if len(chosen) < len(a.items) {
+	if len(chosen) < len(a.items) && now >= a.pausedUntil {
 		chosen = append(chosen, a.turns(now)...)
 		slices.Sort(chosen)
 	}
@@ -126,7 +138,8 @@ func (a *Agenda) Take(now time.Duration) []*plan.Function {
 		if it.changed || now < it.awakeUntil {
 			it.gap = tuning.IdlePeriod
 		}
-		it.next, it.changed, it.visited = now+it.gap, false, true
+		it.next, it.visited = now+it.gap, true
+		it.changed = now < it.awakeUntil // so that it is visited as soon as it is idle
 	}
 	return a.functions(chosen)
 }

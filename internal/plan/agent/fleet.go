@@ -126,6 +126,7 @@ func (l *lead) step(now time.Duration) bool {
 		return now > p.heardAt+l.overdueAfter(p.Report.Beat)+tuning.FleetSlack
 	})
 	if len(l.planners) < heard {
+		l.agenda.Pause(now)
 		l.agenda.AllChanged()
 	}
 	period := tuning.IdlePeriod
@@ -136,6 +137,7 @@ func (l *lead) step(now time.Duration) bool {
 	warm := len(l.sites) >= len(l.fleet.Sites()) || now >= l.since+tuning.LeadWarmUp
 	if !warm {
 		period = tuning.FleetPeriod
+		l.agenda.Pause(now)
 	}
 	l.ran(now, period)
 
@@ -143,7 +145,7 @@ func (l *lead) step(now time.Duration) bool {
 	if warm {
 		view := l.view(now)
 		view.Functions = l.chooseFunctions(now)
-		if l.agenda.Backlog() && now >= l.doubtUntil {
+		if l.agenda.Backlog(now) && now >= l.doubtUntil {
 			l.within(now, tuning.FleetPeriod)
 		}
 		plans = l.decisions.Step(fleet.Input{View: view, Sites: l.sites, Map: l.siteMap, Doubtful: now < l.doubtUntil})

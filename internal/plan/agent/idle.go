@@ -74,7 +74,7 @@ func (m *reporter) trimReport(now time.Duration, report *plan.Report) {
 		case m.agenda.IsAwake(now, r.Function):
 			m.reports.Repeat(r.Function, *r)
 		case reflect.DeepEqual(r, was):
-		case r.IsNews(was) || m.agenda.Round() == tuning.IdlePeriod:
+		case r.IsNews(was) || !m.agenda.Crowded():
 			m.reports.Set(r.Function, *r)
 		case now >= m.driftAt[r.Function] && drifted < tuning.IdlePerStep:
 			m.reports.Set(r.Function, *r)
@@ -89,7 +89,10 @@ func (m *reporter) trimReport(now time.Duration, report *plan.Report) {
 func (m *reporter) ordersToObey(now time.Duration, from sender, message *plan.Orders) []plan.Order {
 	fresh := map[string]bool{}
 	nameOf := func(o *plan.Order) string { return o.Function }
-	complete := m.orders.Apply(message.Delta, message.Functions, nameOf, func(function string, _, is *plan.Order) {
+	complete := m.orders.Apply(message.Delta, message.Functions, nameOf, func(function string, was, is *plan.Order) {
+		if was != nil && is != nil && !reflect.DeepEqual(was.Keep, is.Keep) {
+			m.agenda.Changed(function) // a lower keep takes effect when it is heard again
+		}
 		fresh[function] = true
 		if is != nil && !is.Idle {
 			m.wakeForOrder(now, function)
@@ -111,7 +114,7 @@ func (m *reporter) ordersToObey(now time.Duration, from sender, message *plan.Or
 
 // wakeForOrder soon tells the planner what has drifted while the function was idle.
 func (m *reporter) wakeForOrder(now time.Duration, function string) {
-	if m.agenda.Round() > tuning.IdlePeriod && m.deployed(function) && !m.agenda.IsAwake(now, function) {
+	if m.agenda.Crowded() && m.deployed(function) && !m.agenda.IsAwake(now, function) {
 		m.within(now, tuning.SitePeriod)
 	}
 	m.agenda.Wake(now, function)
@@ -158,7 +161,7 @@ func (p *planner) takePlans(now time.Duration, from sender, message *plan.Plan) 
 // decide plans the functions on the agenda. An idle one waits for a step whose summary the lead will get, and can believe.
 func (p *planner) decide(in site.Input, live []*nodeState) site.Output {
 	now := in.Now
-	p.setLive(live)
+	p.setLive(now, live)
 	in.Deployed = p.functions
 	if in.Summarize && !in.Doubtful {
 		in.Functions = p.agenda.Take(now)
@@ -186,7 +189,7 @@ func (p *planner) decide(in site.Input, live []*nodeState) site.Output {
 }
 
 // setLive takes the nodes that are planned for. The orders of one that drops out would be stale when it is back.
-func (p *planner) setLive(live []*nodeState) {
+func (p *planner) setLive(now time.Duration, live []*nodeState) {
 	if slices.Equal(live, p.live) {
 		return
 	}
@@ -194,6 +197,9 @@ func (p *planner) setLive(live []*nodeState) {
 		if !slices.Contains(live, n) {
 			n.orders = delta.Sender[plan.Order]{}
 		}
+	}
+	if len(live) < len(p.live) || p.live == nil && len(live) < len(p.fleet.Nodes(p.site)) {
+		p.agenda.Pause(now)
 	}
 	p.live = live
 	p.agenda.AllChanged()
@@ -205,9 +211,18 @@ func (p *planner) queueSummary(now time.Duration, summary *plan.SiteSummary) {
 	}
 	if p.agenda.IsAwake(now, summary.Function) {
 		p.summaries.Repeat(summary.Function, *summary)
-	} else if !reflect.DeepEqual(summary, p.summaries.Standing(summary.Function)) {
+	} else if !sameButForDoors(*summary, p.summaries.Standing(summary.Function)) {
 		p.summaries.Set(summary.Function, *summary)
 	}
+}
+
+// sameButForDoors overlooks the doors, which are drawn anew at each visit.
+func sameButForDoors(is plan.SiteSummary, was *plan.SiteSummary) bool {
+	if was == nil || len(was.Doors) != len(is.Doors) {
+		return false
+	}
+	is.Doors = was.Doors
+	return reflect.DeepEqual(&is, was)
 }
 
 // takeReport adds a report to what is known of its site, and reports whether that is now all.
@@ -262,6 +277,9 @@ func (l *lead) trimPlan(now time.Duration, p *plannerState, message *plan.Plan) 
 	for i := range message.Functions {
 		next := &message.Functions[i]
 		next.Idle = !l.agenda.IsAwake(now, next.Function)
+		if next.Stands() && l.agenda.Crowded() && !next.IsNews(p.plans.Standing(next.Function)) {
+			continue
+		}
 		queue(&p.plans, next.Function, next, next.Stands())
 	}
 	message.Delta, message.Functions = p.plans.Take(now)

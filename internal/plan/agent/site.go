@@ -161,7 +161,7 @@ func (p *planner) step(now time.Duration) {
 	if warm {
 		out = p.decide(in, live)
 	} else {
-		p.setLive(nil)
+		p.setLive(now, nil)
 	}
 	p.log(out.Events)
 	p.testify(now, out.Events)
@@ -174,10 +174,12 @@ func (p *planner) step(now time.Duration) {
 	p.distances.check(now, out.Spill)
 	if in.Summarize {
 		p.reportToLead(now, max(period, tuning.FleetPeriod), len(live))
-		if p.agenda.Backlog() && !in.Doubtful {
+		if p.agenda.Backlog(now) && !in.Doubtful {
 			p.within(now, tuning.FleetPeriod)
 			p.reporting.within(now, tuning.FleetPeriod)
 		}
+	} else if warm && len(p.functions) > tuning.FewIdle && p.due > p.reporting.due+tuning.FleetSlack/2 {
+		p.due = p.reporting.due + tuning.FleetSlack/2 // or steps for idle functions would put the report off too long
 	}
 }
 

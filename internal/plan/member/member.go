@@ -84,7 +84,7 @@ func (p *Planner) Step(v plan.View, seen plan.Observation) Output {
 			r.ScaleOut = &plan.ScaleOut{ID: open.ID, Wanted: open.Wanted, Age: open.Age + now - f.orderedAt}
 		}
 		report.Functions[i] = r
-		busy = busy || r.Active()
+		busy = busy || r.Active() || r.Live != r.Ready
 	}
 	if seen.Heat != nil {
 		measured := *seen.Heat
