@@ -63,6 +63,7 @@ func parse(path string, text []byte, image string) (Function, error) {
 	if f.Image != "" && lines["runtime"] == 0 {
 		f.Runtime = RuntimeProcess
 	}
+	f.BodyLimitSet = lines["max_body_kb"] != 0
 	if f.Cloned() && lines["min"] == 0 { // a clone starts in time for the first request
 		f.Min, f.KeepsReplica = 0, true
 	}

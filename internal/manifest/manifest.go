@@ -125,7 +125,7 @@ func New(name string) Function {
 		Idle:             30 * time.Second,
 		WarmupTimeout:    2 * time.Minute,
 		Grace:            defaultGrace,
-		MaxBodyBytes:     1 << 20,
+		MaxBodyBytes:     defaultMaxBodyBytes,
 		DirtyBudgetBytes: DefaultDirtyBudgetBytes,
 		MemoryLimitBytes: 2 << 30,
 		Streaming:        defaultStreaming,
@@ -143,6 +143,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 		Clone *Cloning `json:"clone"`
 	}{plain: (*plain)(f)}
 	f.Grace, f.Streaming = defaultGrace, defaultStreaming
+	f.BodyLimitSet = true
 	if err := json.Unmarshal(text, &stored); err != nil {
 		return err
 	}
@@ -168,6 +169,7 @@ func (f Function) Alongside(other Function) Function {
 	f.Idempotent = f.Idempotent && other.Idempotent
 	f.Timeout = max(f.Timeout, other.Timeout)
 	f.MaxBodyBytes = min(f.MaxBodyBytes, other.MaxBodyBytes)
+	f.BodyLimitSet = f.BodyLimitSet || other.LimitsBodies()
 	return f
 }
 

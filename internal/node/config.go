@@ -34,6 +34,7 @@ type Config struct {
 	Hosts                     gateway.Hosts
 	TrustedProxies            gateway.Proxies
 	ClientHeader              string // see gateway.Options
+	StreamMemoryMB            int64  // 0 is the default
 	ClientMemoryMB            int64  // 0 is the default
 	MetricsListen             string // optional; the control port has the metrics too, behind its token
 	Tracing                   tracing.Config

@@ -32,6 +32,7 @@ func (n *node) gatherNode(sink metrics.Sink) {
 	sink.Gauge("heat", "How much of the node's free resources is taken, from 0 to 1.", n.heat())
 	sink.Gauge("room", "Instances that the node may run.", float64(n.Room))
 	sink.Gauge("room_free", "Instances that the node could still start.", float64(n.loop.shared.Room.Free()))
+	sink.Gauge("stream_room_used", "How much of the room for open streams is taken, from 0 to 1.", n.gateway.StreamRoomUsed())
 	sink.Gauge("members", "Nodes in the cluster, dead or alive.", float64(len(n.catalog.View().Members)))
 	sink.Counter("planning_sent_bytes_total", "Planning messages sent.", n.controlBytes.Load())
 	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", catalogAnswers(context.Background(), n.catalog))
@@ -69,6 +70,7 @@ func (n *node) gatherDepot(sink metrics.Sink) {
 
 func (n *node) gatherRequests(sink metrics.Sink, f *function) {
 	counters, latencies, status := f.front.Counters(), f.front.Latencies(), f.pool.Status()
+	sink.Counter("streams_aborted_total", "Answers that entered at this node, were begun and did not end whole.", counters.Aborted)
 	const ended = "Requests that entered at this node, by how they ended."
 	sink.With("outcome", "answered").Counter("requests_total", ended, counters.Answered)
 	sink.With("outcome", "refused").Counter("requests_total", ended, counters.Refused)

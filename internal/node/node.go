@@ -134,11 +134,15 @@ func Run(ctx context.Context, config Config) error {
 		Serve: func(ctx context.Context, from string, payload []byte) []byte {
 			return n.gateway.ServePeer(ctx, from, payload)
 		},
+		Exchange: func(ctx context.Context, from string, payload []byte, body mesh.Body) ([]byte, mesh.Body) {
+			return n.gateway.ExchangePeer(ctx, from, payload, body)
+		},
 	})
 	defer n.mesh.Close()
 	n.Hosts.Own, _, _ = net.SplitHostPort(n.advertised(n.GatewayListen))
 	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{
 		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
+		StreamMemory: n.StreamMemoryMB << 20,
 	})
 	n.peers = api.NewPeers(n.dialer(api.Protocol))
 	n.drainer = &drainer{

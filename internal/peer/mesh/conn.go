@@ -2,7 +2,9 @@ package mesh
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -33,6 +35,8 @@ type conn struct {
 	raw  net.Conn
 	node string
 	born time.Time
+	// wholeOnly says that the peer speaks version 1, which has no bodies.
+	wholeOnly bool
 
 	heard     atomic.Bool // since the watchdog's last look
 	heardAt   atomic.Int64
@@ -43,15 +47,17 @@ type conn struct {
 	silence   time.Duration // the watchdog's own
 	steadyAt  time.Duration // likewise: the age at which the stutter will have faded
 
-	mu       sync.Mutex
-	closed   bool
-	outbox   outbox
-	flushing bool   // one goroutine has the right to write
-	batch    []byte // that goroutine's own
-	pinged   bool   // and not yet answered
-	lastID   uint64
-	calls    map[uint64]*call
-	serving  map[uint64]context.CancelFunc // the peer's calls
+	mu        sync.Mutex
+	closed    bool
+	outbox    outbox
+	flushing  bool   // one goroutine has the right to write
+	batch     []byte // that goroutine's own
+	pinged    bool   // and not yet answered
+	lastID    uint64
+	calls     map[uint64]*call
+	serving   map[uint64]context.CancelFunc // the peer's calls
+	senders   map[uint64]*sender
+	receivers map[uint64]*receiver
 }
 
 // A call is one that this node has made. Whoever takes it out of conn.calls ends it.
@@ -60,8 +66,11 @@ type call struct {
 	limit   time.Duration // the age of the connection at which it is given up
 	writing atomic.Bool   // the caller itself is in a write
 
+	upload *sender // nil unless the call has a body
+
 	ended sync.WaitGroup
 	reply []byte
+	rest  Body // of the reply
 	err   error
 }
 
@@ -84,7 +93,12 @@ func newConn(m *Mesh, raw net.Conn, node string) *conn {
 	if socket, ok := raw.(interface{ KeepLittleUnsent() }); ok {
 		socket.KeepLittleUnsent()
 	}
-	return &conn{mesh: m, raw: raw, node: node, born: time.Now(), calls: map[uint64]*call{}, serving: map[uint64]context.CancelFunc{}}
+	negotiated, ok := raw.(interface{ Protocol() string })
+	return &conn{
+		mesh: m, raw: raw, node: node, born: time.Now(), wholeOnly: ok && negotiated.Protocol() != Protocol,
+		calls: map[uint64]*call{}, serving: map[uint64]context.CancelFunc{},
+		senders: map[uint64]*sender{}, receivers: map[uint64]*receiver{},
+	}
 }
 
 func (c *conn) age() time.Duration { return time.Since(c.born) }
@@ -107,10 +121,17 @@ func (c *conn) read() {
 		if err != nil {
 			return
 		}
+		// The sender's pings may be seconds behind in the network's queues.
+		if f.kind == kindPiece || f.kind == kindData {
+			if now := c.age(); now-spokeAt > watchTick {
+				spokeAt = now
+				c.sendLater(kindAlive, 0, nil)
+			}
+		}
 		switch f.kind {
 		case kindNote:
 			c.contain(func() { c.mesh.config.Note(c.node, f.payload) })
-		case kindCall:
+		case kindCall, kindCallWithBody:
 			c.accept(f)
 		case kindCancel:
 			c.mu.Lock()
@@ -120,16 +141,14 @@ func (c *conn) read() {
 				cancel()
 			}
 		case kindFailed:
-			c.answered(f.id, nil, ErrNoReply)
-		case kindReply:
-			c.answered(f.id, f.payload, nil)
+			c.answered(f, ErrNoReply)
+		case kindReply, kindReplyWithBody:
+			c.answered(f, nil)
 		case kindBusy:
-			c.answered(f.id, nil, ErrNotSent)
-		case kindPiece:
-			// The sender's pings may be seconds behind in the network's queues.
-			if now := c.age(); now-spokeAt > watchTick {
-				spokeAt = now
-				c.sendLater(kindAlive, 0, nil)
+			c.answered(f, ErrNotSent)
+		case kindData, kindEnd, kindAbort, kindCredit, kindStop:
+			if !c.handleBodyFrame(f) {
+				return
 			}
 		case kindPing:
 			c.sendLater(kindPong, f.id, nil)
@@ -158,6 +177,11 @@ func (c *conn) contain(handle func()) {
 // accept starts serving a call, which can be cancelled from the next frame on.
 func (c *conn) accept(call frame) {
 	c.mu.Lock() // so that Drain sees every call that it did not turn away
+	if c.serving[call.id] != nil || call.id > math.MaxInt64 { // its body's number would be another's
+		c.mu.Unlock()
+		c.close()
+		return
+	}
 	if c.swamped.Load() || c.mesh.draining.Load() {
 		c.mu.Unlock()
 		c.sendLater(kindBusy, call.id, nil)
@@ -165,17 +189,35 @@ func (c *conn) accept(call frame) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c.serving[call.id] = cancel
+	var body Body
+	if call.kind == kindCallWithBody {
+		body = c.newReceiver(callBodyID(call.id), 0)
+	}
 	c.mu.Unlock()
 	c.mesh.wakeWatchdog()
-	go c.serve(ctx, call)
+	go c.serve(ctx, call, body)
 }
 
-func (c *conn) serve(ctx context.Context, call frame) {
-	k, payload := kindFailed, []byte(nil)
-	c.contain(func() { k, payload = kindReply, c.mesh.config.Serve(ctx, c.node, call.payload) })
+func (c *conn) serve(ctx context.Context, call frame, body Body) {
+	if body != nil {
+		defer body.Close()
+	}
+	k, payload, rest := kindFailed, []byte(nil), Body(nil)
+	c.contain(func() {
+		if config := &c.mesh.config; config.Exchange == nil || c.wholeOnly {
+			payload = config.Serve(ctx, c.node, call.payload)
+		} else {
+			payload, rest = config.Exchange(ctx, c.node, call.payload, body)
+		}
+		k = kindReply
+	})
 	reply := newMessage(k, call.id, payload)
-	if len(payload) > turnBytes && c.mesh.config.ClientOf != nil {
-		c.contain(func() { reply.client = c.mesh.config.ClientOf(call.payload) })
+	if len(payload) > turnBytes || rest != nil {
+		reply.client = c.clientOf(call.payload)
+	}
+	if rest != nil {
+		c.replyWithBody(reply, rest)
+		return
 	}
 	c.mu.Lock()
 	delete(c.serving, call.id)
@@ -184,6 +226,31 @@ func (c *conn) serve(ctx context.Context, call frame) {
 	if flush {
 		c.flushAll()
 	}
+}
+
+// replyWithBody returns when the body has ended. Until then the call counts as being served.
+func (c *conn) replyWithBody(reply *message, rest Body) {
+	id := reply.id
+	reply.kind = kindReplyWithBody
+	c.mu.Lock()
+	s := c.newSender(replyBodyID(id), reply.client, rest)
+	s.credit, s.started = firstWindow, true
+	c.mu.Unlock()
+	if s.send(reply) {
+		s.run()
+	} else {
+		s.abort()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.serving, id)
+}
+
+func (c *conn) clientOf(payload []byte) (client uint64) {
+	if c.mesh.config.ClientOf != nil {
+		c.contain(func() { client = c.mesh.config.ClientOf(payload) })
+	}
+	return client
 }
 
 func (c *conn) note(payload []byte) {
@@ -211,26 +278,36 @@ func (c *conn) ping() {
 	}
 }
 
-func (c *conn) call(ctx context.Context, timeout time.Duration, parts [][]byte) ([]byte, error) {
+func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts [][]byte) ([]byte, Body, error) {
 	call := &call{message: message{kind: kindCall, parts: parts}, limit: c.age() + timeout}
+	var client uint64
+	if body != nil {
+		if c.wholeOnly {
+			return nil, nil, ErrNotSent
+		}
+		call.kind, client = kindCallWithBody, c.clientOf(bytes.Join(parts, nil))
+	}
 	call.ended.Add(1)
 	c.mu.Lock()
 	c.lastID++
 	call.id = c.lastID
 	queued, flush := c.queue(&call.message)
-	if queued {
-		c.calls[call.id] = call
-	}
-	c.mu.Unlock()
 	if !queued {
-		return nil, ErrNotSent
+		c.mu.Unlock()
+		return nil, nil, ErrNotSent
 	}
-	c.mesh.wakeWatchdog()
+	c.calls[call.id] = call
 	// A short call saves a goroutine's wake-up by making its own write.
 	writes := flush && call.size <= turnBytes
 	call.writing.Store(writes)
 	timer := time.AfterFunc(timeout, func() { c.giveUp(call) })
 	defer timer.Stop()
+	if body != nil {
+		call.upload = c.newSender(callBodyID(call.id), client, body)
+		call.upload.awaiting = func(begins bool) { c.pauseLimit(call, timer, timeout, begins) }
+	}
+	c.mu.Unlock()
+	c.mesh.wakeWatchdog()
 	defer context.AfterFunc(ctx, func() { c.cancel(call) })()
 	if writes {
 		flush = c.flush()
@@ -240,7 +317,22 @@ func (c *conn) call(ctx context.Context, timeout time.Duration, parts [][]byte) 
 		go c.flushAll()
 	}
 	call.ended.Wait()
-	return call.reply, call.err
+	if call.rest == nil {
+		call.upload.abort()
+	}
+	return call.reply, call.rest, call.err
+}
+
+// pauseLimit keeps the time that a call's body takes to arrive from counting against the peer.
+func (c *conn) pauseLimit(call *call, timer *time.Timer, timeout time.Duration, paused bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if paused {
+		timer.Stop()
+	} else if c.calls[call.id] != nil {
+		call.limit = c.age() + timeout
+		timer.Reset(timeout)
+	}
 }
 
 // giveUp ends a call whose time is over, and no other. But if in all that time
@@ -281,16 +373,22 @@ func (c *conn) cancel(call *call) {
 	}
 }
 
-func (c *conn) answered(id uint64, reply []byte, err error) {
+func (c *conn) answered(answer frame, err error) {
 	c.mu.Lock()
-	call := c.calls[id]
+	call := c.calls[answer.id]
 	if call != nil {
-		delete(c.calls, id)
+		delete(c.calls, answer.id)
 		call.withdraw()
+		if answer.kind == kindReplyWithBody {
+			rest := c.newReceiver(replyBodyID(answer.id), firstWindow)
+			rest.opposite, call.rest = call.upload, rest
+		}
 	}
 	c.mu.Unlock()
 	if call != nil {
-		call.end(reply, err)
+		call.end(answer.payload, err)
+	} else if answer.kind == kindReplyWithBody {
+		c.sendLater(kindStop, replyBodyID(answer.id), nil)
 	}
 }
 
@@ -405,6 +503,12 @@ func (c *conn) close() {
 	}
 	for _, cancel := range c.serving {
 		cancel()
+	}
+	for _, s := range c.senders {
+		s.stop()
+	}
+	for _, r := range c.receivers {
+		r.end(ErrAborted, nil)
 	}
 	c.mu.Unlock()
 	c.raw.Close()

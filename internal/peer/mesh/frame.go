@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // A frame is the payload's length (4 bytes), a kind (1), a call's number (8),
@@ -34,7 +35,19 @@ const (
 	// In version 1 of the protocol, these travel as the one byte of a kindAlive's payload.
 	kindCancel // the caller has no more use for a call; it is answered all the same
 	kindFailed // answers a call that was served, and gave no reply
+
+	// Version 2 adds bodies. The frames from kindData on bear a body's number, and not a call's.
+	kindCallWithBody
+	kindReplyWithBody
+	kindData   // the next piece
+	kindEnd    // the body is whole; the payload is its trailer
+	kindAbort  // it will never be whole
+	kindCredit // from its reader: so many bytes more may be sent
+	kindStop   // from its reader, who has left
 )
+
+// insideAlive also holds for the kinds that this version does not know, and ignores.
+func (k kind) insideAlive() bool { return k == kindCancel || k == kindFailed || k > kindStop }
 
 type frame struct {
 	kind    kind
@@ -55,7 +68,7 @@ func appendHeader(dst []byte, k kind, id uint64, size int) []byte {
 }
 
 func appendFrame(dst []byte, k kind, id uint64, parts ...[]byte) []byte {
-	if k > kindAbandon {
+	if k.insideAlive() {
 		return append(appendHeader(dst, kindAlive, id, 1), byte(k))
 	}
 	dst = appendHeader(dst, k, id, sizeOf(parts))
@@ -72,7 +85,7 @@ func readHeader(r *bufio.Reader) (f frame, size int, err error) {
 	}
 	size = int(binary.LittleEndian.Uint32(header))
 	f = frame{kind: kind(header[4]), id: binary.LittleEndian.Uint64(header[5:])}
-	if size > MaxPayload || f.kind > kindAbandon {
+	if size > MaxPayload || f.kind > kindStop || f.kind == kindData && size > turnBytes {
 		return frame{}, 0, badFrame(f, size)
 	}
 	r.Discard(headerSize)
@@ -86,19 +99,24 @@ func badFrame(f frame, size int) error {
 // A frameReader reads frames, and puts long ones together.
 type frameReader struct {
 	in   *bufio.Reader
-	long frame // so far; its payload's capacity is the whole
+	long frame  // so far; its payload's capacity is the whole
+	data []byte // the payload of the last kindData
 }
 
 // next returns a long frame in place of its last piece. The other pieces, and
-// what begins or abandons it, come without their payload.
+// what begins or abandons it, come without their payload. A kindData's is valid until the next call.
 func (r *frameReader) next() (frame, error) {
 	f, size, err := readHeader(r.in)
 	switch {
 	case err != nil:
-	case f.kind < kindLong:
+	case f.kind == kindData:
+		r.data = slices.Grow(r.data[:0], size)[:size]
+		f.payload = r.data
+		_, err = io.ReadFull(r.in, f.payload)
+	case f.kind < kindLong || f.kind > kindFailed:
 		f.payload = make([]byte, size)
 		_, err = io.ReadFull(r.in, f.payload)
-		if f.kind == kindAlive && size == 1 && kind(f.payload[0]) > kindAbandon {
+		if f.kind == kindAlive && size == 1 && kind(f.payload[0]).insideAlive() {
 			f.kind, f.payload = kind(f.payload[0]), nil
 		}
 	case f.kind == kindLong && size == headerSize:

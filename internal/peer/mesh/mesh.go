@@ -1,6 +1,7 @@
 // Package mesh keeps one connection open to each node that this one talks to,
 // and carries two things on it: notes, which may be lost, and calls, which end
 // in a reply or in an error that says whether the peer may have seen them.
+// A call and its reply may each go on in a Body, which has flow control of its own.
 //
 // Nothing here waits for a connection. A peer that goes quiet is first reported
 // unusable, and later hung up on. A connection that is full turns calls away,
@@ -17,11 +18,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // Protocol is the mesh's name on the peer port.
-const Protocol = "mesh/1"
+const Protocol = transport.Mesh
 
 const (
 	// A peer that cannot be dialled is left alone for a while, longer each time.
@@ -46,6 +48,9 @@ type Config struct {
 	// Serve answers a call, on a goroutine of its own. The mesh keeps the reply.
 	// ctx ends if the caller's does, or if the caller gives up or is lost.
 	Serve func(ctx context.Context, from string, payload []byte) []byte
+	// Exchange, unless nil, takes the place of Serve for peers that know of bodies. Either body may be nil.
+	// The mesh closes both. Nothing of the call's is sent before its first Next.
+	Exchange func(ctx context.Context, from string, payload []byte, body Body) (reply []byte, rest Body)
 	// ClientOf tells whose a call is, so that large replies can take turns by client. It may be nil.
 	ClientOf func(payload []byte) uint64
 	// Log hears of a panic in Serve or Note. It may be nil.
@@ -59,7 +64,8 @@ type Mesh struct {
 	cancel context.CancelFunc
 	watch  chan struct{} // wakes the watchdog
 
-	draining atomic.Bool // see Drain
+	draining atomic.Bool  // see Drain
+	widening atomic.Int64 // see maxWidening
 
 	mu    sync.RWMutex
 	peers map[string]*peer
@@ -118,14 +124,17 @@ func (m *Mesh) Send(node string, payload []byte) {
 	m.dial(node, payload)
 }
 
-// Call sends the parts as one payload, and waits for the reply. The timeout
+// Exchange sends the parts as one payload, and waits for the reply. The timeout
 // covers both. The end of ctx is passed on to the peer, whose reply is still awaited.
-func (m *Mesh) Call(ctx context.Context, node string, timeout time.Duration, parts ...[]byte) ([]byte, error) {
+//
+// body may be nil. It is left untouched unless the peer reads it, and the timeout starts again with
+// each of its pieces. If the reply has a rest, the caller must close that, which ends the use of body too.
+func (m *Mesh) Exchange(ctx context.Context, node string, timeout time.Duration, body Body, parts ...[]byte) ([]byte, Body, error) {
 	c := m.conn(node)
 	if c == nil {
-		return nil, ErrNotSent
+		return nil, nil, ErrNotSent
 	}
-	return c.call(ctx, timeout, parts)
+	return c.call(ctx, timeout, body, parts)
 }
 
 // Backlog is the bytes of long calls and replies that wait to be sent to the node.

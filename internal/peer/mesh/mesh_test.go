@@ -13,6 +13,12 @@ import (
 	"time"
 )
 
+// Call is Exchange, for whole messages.
+func (m *Mesh) Call(ctx context.Context, node string, timeout time.Duration, parts ...[]byte) ([]byte, error) {
+	reply, _, err := m.Exchange(ctx, node, timeout, nil, parts...)
+	return reply, err
+}
+
 // connect returns a mesh that is connected, over TCP, to whatever accept does.
 func connect(t testing.TB, accept func(net.Conn)) *Mesh {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -1,5 +1,7 @@
 package mesh
 
+import "github.com/forktree/forktree/internal/sys/poll"
+
 const (
 	// turnBytes is each lane's share of a write, and the size of a piece.
 	turnBytes = 64 << 10
@@ -15,6 +17,8 @@ type message struct {
 	kind      kind
 	begun     bool // the peer may get some of it
 	withdrawn bool
+	left      bool          // it is no longer in the outbox
+	onLeaving chan struct{} // nudged then, unless nil
 	id        uint64
 	parts     [][]byte
 
@@ -87,6 +91,10 @@ func (l *lane) has(client uint64) bool {
 
 func (l *lane) pop() {
 	m := l.first
+	m.left = true
+	if m.onLeaving != nil {
+		poll.Nudge(m.onLeaving)
+	}
 	l.bytes -= headerSize + m.size - m.taken
 	if l.first, m.next = m.next, nil; l.first == nil {
 		l.last = nil
@@ -136,23 +144,32 @@ func (l *lane) takePiece(dst []byte) []byte {
 // An outbox is what waits to be written to one connection. Its lanes take turns,
 // so that a large body holds up a checkout, a note or a ping for one piece only.
 type outbox struct {
-	control     lane // all but calls, their cancellations and replies
-	short, long lane // calls and replies, up to turnBytes and above
+	control      lane // all but calls, their cancellations and replies
+	short, long  lane // calls and replies, up to turnBytes and above
+	events, bulk lane // bodies' pieces, up to smallPiece and above
 }
 
 // add queues a message, unless its lane is too full for one of its kind.
 func (o *outbox) add(m *message) bool {
 	m.size = sizeOf(m.parts)
 	l := &o.control
-	if m.kind == kindCall || m.kind == kindReply || m.kind == kindCancel { // which must not overtake its call
-		if l = &o.short; m.size > turnBytes {
+	switch m.kind {
+	case kindCall, kindCallWithBody, kindReply, kindReplyWithBody, kindCancel: // which must not overtake its call
+		l = &o.short
+		if m.size > turnBytes {
 			l = &o.long
+		}
+	case kindData, kindEnd:
+		l = &o.events
+		if m.size > smallPiece {
+			l = &o.bulk
 		}
 	}
 	switch m.kind {
-	case kindReply: // bounded by swamped, and by how many calls the node serves at once
+	case kindReply, kindReplyWithBody: // bounded by swamped, and by how many calls the node serves at once
 	case kindCancel: // bounded by the calls
-	case kindNote, kindCall:
+	case kindData, kindEnd: // one for each body
+	case kindNote, kindCall, kindCallWithBody:
 		if l.bytes > maxBacklog {
 			return false
 		}
@@ -161,7 +178,7 @@ func (o *outbox) add(m *message) bool {
 			return false
 		}
 	}
-	if l == &o.long {
+	if l == &o.long || l == &o.bulk {
 		l.insert(m)
 	} else {
 		l.push(m)
@@ -172,9 +189,12 @@ func (o *outbox) add(m *message) bool {
 // swamped reports whether so much waits that no more replies should be taken on.
 func (o *outbox) swamped() bool { return o.short.bytes > maxBacklog || o.long.bytes > maxOwed }
 
-func (o *outbox) empty() bool { return o.control.bytes+o.short.bytes+o.long.bytes == 0 }
+func (o *outbox) empty() bool {
+	return o.control.bytes+o.short.bytes+o.long.bytes+o.events.bytes+o.bulk.bytes == 0
+}
 
 // take appends the next write.
 func (o *outbox) take(dst []byte) []byte {
-	return o.long.takePiece(o.short.takeFrames(o.control.takeFrames(dst)))
+	dst = o.events.takeFrames(o.short.takeFrames(o.control.takeFrames(dst)))
+	return o.bulk.takeFrames(o.long.takePiece(dst))
 }

@@ -14,6 +14,12 @@ import (
 // Releases up to 0.2 leave the version out, which means 1.
 const firstVersion = "/1"
 
+// Mesh is the protocol of package mesh.
+const Mesh = "mesh/2"
+
+// formerNames are the versions that nodes of 0.2 speak, by the protocols whose handlers serve them too.
+var formerNames = map[string]string{Pages: pagesInTLS, Mesh: "mesh/1"}
+
 // noApplicationProtocol is TLS's answer to a client that offers none of the server's protocols.
 const noApplicationProtocol = tls.AlertError(120)
 
@@ -30,17 +36,22 @@ func withVersion(name string) string {
 
 // currentName returns the protocol whose handler serves a negotiated name.
 func currentName(negotiated string) string {
-	if name := withVersion(negotiated); name != pagesInTLS {
-		return name
+	name := withVersion(negotiated)
+	for current, former := range formerNames {
+		if name == former {
+			return current
+		}
 	}
-	return Pages
+	return name
 }
 
 // namesOf returns what to offer in a handshake, the preferred names first.
 func namesOf(protocols ...string) []string {
 	names := slices.Clone(protocols)
-	if slices.Contains(names, Pages) {
-		names = append(names, pagesInTLS)
+	for _, protocol := range protocols {
+		if former, ok := formerNames[protocol]; ok {
+			names = append(names, former)
+		}
 	}
 	for _, protocol := range names {
 		if bare, ok := strings.CutSuffix(protocol, firstVersion); ok {
@@ -56,6 +67,9 @@ func explainRefusal(err error) error {
 	}
 	return err
 }
+
+// Protocol returns the name that the two nodes agreed on, with its version.
+func (c *Conn) Protocol() string { return withVersion(c.negotiated) }
 
 // NamesVersions is false if the other node is of a release that leaves them out.
 func (c *Conn) NamesVersions() bool { return c.negotiated == withVersion(c.negotiated) }

@@ -17,6 +17,8 @@ const (
 	// it moves faster counts for later, up to its credit. A reader is seen to move only a whole piece at a time.
 	steadyRate                   = 8 << 10
 	sendingCredit, readingCredit = 2 * time.Second, rawio.SmallBytes / steadyRate * time.Second
+	// slowestUpload is the pace, in bytes a second, at which a request's body may take any time.
+	slowestUpload = 1 << 10
 	// lastWordTime is all that is left to a client that was shed, to be told so.
 	lastWordTime = 100 * time.Millisecond
 )
@@ -31,17 +33,22 @@ type account struct {
 
 	hadOwnAnswer bool // only the connection's goroutine uses it
 
-	mu       sync.Mutex
-	held     int64
-	owner    *share        // nil if it counts for no client
-	credit   time.Duration // 0 unless a large body or answer is on its way
-	blocked  int16         // POLLIN or POLLOUT during a read or a write, else 0
-	deadline time.Time
-	paused   *time.Timer // nil unless the client is being held back
-	uses     int         // how often it has been used, while it is idle; otherwise 0
-	since    time.Time   // when the client last made progress, or with credit when it will have fallen behind
-	moved    int         // bytes since then
-	shed     bool        // the budget counts neither its bytes nor its descriptor
+	mu          sync.Mutex
+	held        int64
+	owner       *share        // nil if it counts for no client
+	credit      time.Duration // 0 unless a large body or answer is on its way
+	blocked     int16         // POLLIN during a read, and POLLOUT during a write
+	deadline    time.Time
+	paused      *time.Timer // nil unless the client is being held back
+	uses        int         // how often it has been used, while it is idle; otherwise 0
+	since       time.Time   // when the client last made progress, or with credit when it will have fallen behind
+	moved       int         // bytes since then
+	shed        bool        // the budget counts neither its bytes nor its descriptor
+	closed      bool
+	lent        bool  // its bytes count in the room for streams
+	beforeLent  int64 // held
+	owesNothing bool  // it is never stalled
+	inBody      bool  // what the client sends earns it time
 }
 
 // readiness returns an account's ready for a real socket.
@@ -63,14 +70,14 @@ func (a *account) Await() error {
 	if err != nil && a.wasShed() && a.ready(unix.POLLIN) { // a request has crossed with the decision
 		err = nil
 	}
-	a.end(0, err)
+	a.end(unix.POLLIN, 0, err)
 	return err
 }
 
 func (a *account) Read(p []byte) (int, error) {
 	a.begin(unix.POLLIN)
 	n, err := a.stream.Read(p)
-	a.end(n, err)
+	a.end(unix.POLLIN, n, err)
 	return n, err
 }
 
@@ -79,26 +86,33 @@ func (a *account) Write(p []byte) (written int, err error) {
 	for n := 0; written < len(p) && err == nil; written += n {
 		a.begin(unix.POLLOUT)
 		n, err = a.stream.Write(p[written:min(len(p), written+rawio.SmallBytes)])
-		a.end(n, err)
+		a.end(unix.POLLOUT, n, err)
 	}
 	return written, err
 }
 
 func (a *account) begin(event int16) {
 	a.mu.Lock()
-	a.blocked = event
+	a.blocked |= event
 	a.mu.Unlock()
 }
 
-func (a *account) end(moved int, err error) {
+func (a *account) end(event int16, moved int, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.shed && a.blocked == 0 && err == nil { // shed during this call, which was in fact over
+	if a.shed && !a.closed && a.blocked&event == 0 && err == nil { // shed during this call, which was in fact over
 		a.setShed(false)
 		a.SetDeadline(a.deadline)
 	}
-	wrote := a.blocked == unix.POLLOUT && err == nil && !a.shed
-	if a.blocked, a.moved = 0, a.moved+moved; a.credit > 0 {
+	a.blocked &^= event
+	a.moved += moved
+	wrote := event == unix.POLLOUT && err == nil && !a.shed
+	if event == unix.POLLIN && a.inBody && err == nil && !a.shed {
+		earned := time.Duration(moved) * time.Second / slowestUpload
+		a.deadline = time.Now().Add(min(time.Until(a.deadline)+earned, readTimeout))
+		a.SetDeadline(a.deadline)
+	}
+	if a.credit > 0 {
 		now, earned := time.Now(), time.Duration(moved)*time.Second/steadyRate
 		a.since = now.Add(min(a.since.Sub(now)+earned, a.credit))
 		if wrote { // The function has run, so a steady reader gets its time, also for what its kernel takes in a lump.
@@ -128,9 +142,45 @@ func (a *account) await(patience time.Duration, uses int) {
 	if a.shed {
 		patience = lastWordTime
 	}
-	a.since, a.moved, a.uses, a.credit = time.Now(), 0, uses, 0
+	a.since, a.moved, a.uses, a.credit, a.inBody, a.owesNothing = time.Now(), 0, uses, 0, false, false
 	a.deadline = a.since.Add(patience)
 	a.SetDeadline(a.deadline)
+}
+
+// awaitNothing says that the client owes nothing, until the next await. The deadlines are then the caller's to set.
+func (a *account) awaitNothing() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.uses, a.credit, a.inBody, a.owesNothing, a.deadline = 0, 0, false, true, time.Time{}
+	if !a.shed {
+		a.SetDeadline(a.deadline)
+	}
+}
+
+// beginBody says that the client's step is a request's body.
+func (a *account) beginBody() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.inBody = true
+}
+
+// lend takes the account's bytes out of the budget until reclaim, and returns them.
+func (a *account) lend() (bytes int64) {
+	a.awaitNothing()
+	a.mu.Lock()
+	a.lent, a.beforeLent = true, a.held
+	bytes = a.held
+	a.mu.Unlock()
+	a.hold(0)
+	return bytes
+}
+
+func (a *account) reclaim() {
+	a.mu.Lock()
+	a.lent = false
+	bytes := a.beforeLent - a.fixed
+	a.mu.Unlock()
+	a.hold(bytes)
 }
 
 // pause holds the client back. Meanwhile it counts as stalled, and to shed it ends the pause.
@@ -150,7 +200,7 @@ func (a *account) pause(wait time.Duration) {
 // waste is the bytes that a stalled client holds, times the seconds for which it has stalled. mu is held.
 func (a *account) waste(now time.Time) float64 {
 	waited := now.Sub(a.since)
-	if a.shed || a.blocked == 0 && a.paused == nil || waited < stallTime {
+	if a.shed || a.blocked == 0 && a.paused == nil || a.owesNothing || waited < stallTime {
 		return 0
 	}
 	return float64(a.held) * waited.Seconds()
@@ -197,6 +247,9 @@ func (a *account) hold(bytes int64) bool {
 		return false
 	}
 	more := a.fixed + bytes - a.held
+	if a.lent {
+		more = -a.held
+	}
 	a.held += more
 	a.owner.add(more, 0)
 	if a.credit > 0 { // it will not be shed, so it gets none of the overdraft

@@ -1,14 +1,15 @@
 package gateway
 
 import (
-	"bytes"
-	"errors"
 	"io"
 	"net/http/httputil"
-	"os"
+	"strings"
 	"sync"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	firstBodyRoom, bodyGrowth, chunkedGrowth = 2 << 10, 16, 4
 	// Up to keptLargeBuffer, a request's buffer is kept for the next large request.
 	keptLargeBuffer = 2 << 20
+	// maxTrailerBytes is so little that the budget need not count it.
+	maxTrailerBytes = 8 << 10
 )
 
 // largeBuffers spares the heap the requests that an overloaded node refuses.
@@ -28,21 +31,20 @@ func (x *Exchange) readBody(limit int) *problem {
 	if !x.bodyUnread {
 		return nil
 	}
-	body, most, growth := io.Reader(x.in), x.request.Header.ContentLength(), bodyGrowth
-	if x.chunked() {
-		if len(x.request.Header.PeekTrailerKeys()) > 0 {
-			return hasTrailers
-		}
-		body, most, growth = httputil.NewChunkedReader(x.in), limit+1, chunkedGrowth
-	} else if most > limit {
+	if x.length > int64(limit) {
 		return tooLarge
 	}
-	if !x.chunked() && most > smallRequest {
-		x.account.beginTransfer(0, sendingCredit)
+	body, most, growth := io.Reader(x.in), int(x.length), bodyGrowth
+	if x.length == exchange.UnknownLength {
+		if x.announcesTrailer() {
+			return hasTrailers
+		}
+		most, growth = limit+1, chunkedGrowth
 	}
-	if x.request.MayContinue() {
-		io.WriteString(x.conn, "HTTP/1.1 100 Continue\r\n\r\n") // if this fails, so does the read
+	if x.chunked() {
+		body = httputil.NewChunkedReader(x.in)
 	}
+	x.inviteBody()
 	var err error
 	for start, got := len(x.encoded), 0; got < most && err == nil; got = len(x.encoded) - start {
 		if len(x.encoded) == cap(x.encoded) && !x.grow(start+min(most, max(firstBodyRoom, got*growth)), start+most) {
@@ -56,22 +58,36 @@ func (x *Exchange) readBody(limit int) *problem {
 			err = nil // TLS may give its end with the last bytes
 		}
 	}
-	if err == io.EOF && x.chunked() {
-		err = x.skipTrailer()
+	if err == io.EOF && x.length == exchange.UnknownLength {
+		_, err = x.readTrailer()
+	} else if err == io.EOF {
+		err = io.ErrUnexpectedEOF
 	}
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return tooSlow
-	case err != nil:
-		return malformed
+	x.bodyUnread = err != nil
+	return problemOfBody(err)
+}
+
+// inviteBody comes before the first read of a body.
+func (x *Exchange) inviteBody() {
+	x.account.beginBody()
+	if x.length > smallRequest {
+		x.account.beginTransfer(0, sendingCredit)
 	}
-	x.bodyUnread = false
-	return nil
+	if x.h2 == nil && x.request.MayContinue() {
+		_, _ = io.WriteString(x.conn, "HTTP/1.1 100 Continue\r\n\r\n") // if this fails, so does the read
+	}
+}
+
+func (x *Exchange) announcesTrailer() bool {
+	if x.h2 != nil {
+		return len(x.h2.r.Trailer) > 0
+	}
+	return len(x.request.Header.PeekTrailerKeys()) > 0
 }
 
 // grow makes x.encoded hold at least that many bytes, if the budget allows. It will need no more than most.
 func (x *Exchange) grow(least, most int) bool {
-	if x.chunked() && least > smallRequest && cap(x.encoded) <= smallRequest {
+	if x.length == exchange.UnknownLength && least > smallRequest && cap(x.encoded) <= smallRequest {
 		x.account.beginTransfer(sendingCredit, sendingCredit)
 	}
 	var larger []byte
@@ -102,17 +118,25 @@ func (x *Exchange) dropEncoded() {
 	}
 }
 
-// skipTrailer drops the fields that follow the last chunk.
-func (x *Exchange) skipTrailer() error {
-	for size := 0; size < maxHeaderBytes; {
+// readTrailer returns the fields that follow a body of no stated length.
+func (x *Exchange) readTrailer() (fields []abi.Field, err error) {
+	if x.h2 != nil {
+		return x.h2.trailer(), nil
+	}
+	for size := 0; size < maxTrailerBytes; {
 		line, err := x.in.ReadSlice('\n')
-		if err != nil || string(line) == "\r\n" {
-			return err
+		if err == io.EOF {
+			return nil, io.ErrUnexpectedEOF
 		}
-		name, _, _ := bytes.Cut(line, []byte(":"))
-		if size += len(line); !bytes.HasSuffix(line, []byte("\r\n")) || !httpguts.ValidHeaderFieldName(string(name)) {
+		if err != nil || string(line) == "\r\n" {
+			return fields, err
+		}
+		name, value, _ := strings.Cut(string(line), ":")
+		if !strings.HasSuffix(value, "\r\n") || !httpguts.ValidHeaderFieldName(name) {
 			break
 		}
+		fields = append(fields, abi.Field{Name: name, Value: strings.TrimSpace(value)})
+		size += len(line) + parsedFieldBytes
 	}
-	return errDoubtful
+	return nil, errDoubtful
 }

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/runtime/calls"
@@ -126,13 +124,4 @@ func rawStream(socket rawio.Socket) stream {
 		return conn
 	}
 	return rawio.Wrap(socket)
-}
-
-// dropUnsent makes the socket's close a reset.
-func dropUnsent(socket rawio.Socket) {
-	if raw, err := socket.SyscallConn(); err == nil { // these fail only if it is closed
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-		})
-	}
 }

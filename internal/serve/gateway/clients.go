@@ -73,6 +73,7 @@ func (g *Gateway) paceOwnAnswer(x *Exchange, host string) {
 	ahead, _ := g.ownAnswers.Reserve(g.now(), client, ownInterval, ownBurst+ownPause)
 	g.pacing.Unlock()
 	if ahead > ownBurst {
+		x.endStream()
 		x.account.pause(ahead - ownBurst)
 	}
 }

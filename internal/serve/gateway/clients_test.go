@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/peer/mesh"
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
@@ -33,10 +34,10 @@ func (perfectFleet) Connect(string)           {}
 func (perfectFleet) Backlog(string) int       { return 0 }
 func (perfectFleet) Owes(string, uint64) bool { return false }
 
-func (p perfectFleet) Call(ctx context.Context, node string, _ time.Duration, parts ...[]byte) ([]byte, error) {
+func (p perfectFleet) Exchange(ctx context.Context, node string, _ time.Duration, _ mesh.Body, parts ...[]byte) ([]byte, mesh.Body, error) {
 	time.Sleep(hopTime / 2)
 	defer time.Sleep(hopTime / 2)
-	return p.gateways[node].ServePeer(ctx, "", slices.Concat(parts...)), nil
+	return p.gateways[node].ServePeer(ctx, "", slices.Concat(parts...)), nil, nil
 }
 
 func newPerfectFleet(t *testing.T, img *image.Image, instances ...int) perfectFleet {

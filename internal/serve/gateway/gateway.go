@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/peer/mesh"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/serve/dispatch"
@@ -25,7 +26,7 @@ type Peers interface {
 	Connect(node string)
 	Backlog(node string) (bytes int)
 	Owes(node string, client uint64) bool
-	Call(ctx context.Context, node string, timeout time.Duration, parts ...[]byte) ([]byte, error)
+	Exchange(ctx context.Context, node string, timeout time.Duration, body mesh.Body, parts ...[]byte) ([]byte, mesh.Body, error)
 }
 
 // Options are what an operator may add to a gateway.
@@ -35,6 +36,7 @@ type Options struct {
 	// ClientHeader, where a request has it, tells clients apart in place of their addresses.
 	ClientHeader string
 	Memory       int64           // the size of the Budget; 0 is DefaultMemory
+	StreamMemory int64           // the size of the room for open streams; 0 is DefaultStreamMemory
 	Tracer       *tracing.Tracer // nil is off
 }
 
@@ -54,6 +56,7 @@ type Gateway struct {
 	idPrefix  string // differs after a restart
 	lastID    atomic.Uint64
 	budget    *Budget
+	streams   *streamRoom
 	directory atomic.Pointer[directory]
 
 	largeCallers, largePaths marks // those that have lately had large answers
@@ -69,12 +72,16 @@ func New(node string, peers Peers, wake func(), options Options) *Gateway {
 		node: node, peers: peers, wake: wake, born: time.Now(), options: options,
 		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), budget: newBudget(cmp.Or(options.Memory, DefaultMemory)),
 	}
+	g.streams = newStreamRoom(cmp.Or(options.StreamMemory, DefaultStreamMemory), g.budget)
 	g.directory.Store(&directory{functions: map[string]*Function{}, hosts: options.Hosts})
 	return g
 }
 
 // Budget is for the gateway's Server to share.
 func (g *Gateway) Budget() *Budget { return g.budget }
+
+// StreamRoomUsed is how much of the room for open streams is taken, from 0 to 1.
+func (g *Gateway) StreamRoomUsed() float64 { return float64(g.streams.fullness.Load()) / 16 }
 
 func (g *Gateway) now() time.Duration { return time.Since(g.born) }
 
@@ -90,7 +97,7 @@ type Function struct {
 	entered, fromOtherSites   atomic.Uint64
 	answered, refused, failed atomic.Uint64
 	overShare, rateLimited    atomic.Uint64
-	spilled                   atomic.Uint64
+	spilled, aborted          atomic.Uint64
 	requestTime               atomic.Int64
 	latencies                 latencies
 
@@ -157,6 +164,7 @@ type Counters struct {
 	RateLimited               uint64 // no part of Entered, since they are no demand
 	FromOtherSites            uint64
 	Spilled                   uint64
+	Aborted                   uint64        // of Answered, the streams that did not end whole
 	RequestTime               time.Duration // the sum of those that have ended
 }
 
@@ -165,6 +173,7 @@ func (f *Function) Counters() Counters {
 	return Counters{
 		Entered: f.entered.Load(), Answered: f.answered.Load(), Refused: f.refused.Load(), Failed: f.failed.Load(),
 		OverShare: f.overShare.Load(), RateLimited: f.rateLimited.Load(),
+		Aborted:        f.aborted.Load(),
 		FromOtherSites: f.fromOtherSites.Load(), Spilled: f.spilled.Load(), RequestTime: time.Duration(f.requestTime.Load()),
 	}
 }

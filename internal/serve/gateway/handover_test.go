@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
@@ -12,6 +13,8 @@ import (
 func FuzzHandOver(f *testing.F) {
 	f.Add(append(handOver{origin: route.SameSite, budget: time.Second, function: "checkout"}.appendHeader(nil), "request"...))
 	f.Add(handBack{wait: time.Millisecond, answer: dispatch.Answer{Instance: "i", Snapshot: "s", Response: []byte("response")}}.encode())
+	f.Add(handOver{origin: route.SameSite, function: "f", hasBody: true, length: -1, upgrade: webSocket}.appendHeader(nil))
+	f.Add(handBack{answer: dispatch.Answer{Response: []byte("response"), Trailer: []abi.Field{{Name: "Sum", Value: "1"}}}}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if h, ok := parseHandOver(b); ok && !bytes.Equal(append(h.appendHeader(nil), h.request...), b) {
 			t.Fatalf("%x was read as %+v", b, h)

@@ -36,14 +36,13 @@ func newHangUp(conn net.Conn) *hangUp {
 
 // beginRequest follows the reading of a whole request from in, which the caller
 // must leave alone until endRequest.
-func (h *hangUp) beginRequest(in *bufio.Reader) context.Context {
+func (h *hangUp) beginRequest(in *bufio.Reader) {
 	h.mu.Lock()
 	h.next = in
 	h.mu.Unlock()
 	if h.closed.Load() {
 		h.cancelIfLast()
 	}
-	return h.ctx
 }
 
 func (h *hangUp) endRequest() {

@@ -107,7 +107,7 @@ func newShop(t *testing.T, forwarded bool, options Options) shop {
 	s.front = g.Add(spec, s.pool, 0)
 	if forwarded {
 		var hangUp func()
-		s.peers, hangUp = linkTo(mesh.New(mesh.Config{Serve: g.ServePeer}))
+		s.peers, hangUp = linkTo(mesh.New(mesh.Config{Exchange: g.ExchangePeer}))
 		t.Cleanup(func() { go hangUp() })
 		g = New("entry", s.peers, func() {}, options)
 		s.front = g.Add(spec, dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name), 0)

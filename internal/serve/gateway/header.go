@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+
+	"github.com/forktree/forktree/internal/runtime/exchange"
 )
 
 const (
@@ -57,6 +59,9 @@ func (x *Exchange) parseHeader() error {
 	if err != nil {
 		return err
 	}
+	if string(text) == h2Preface {
+		return errHTTP2
+	}
 	// The parser keeps the text both whole and in pieces.
 	x.parsed = max(x.parsed, 2*len(text)+parsedFieldBytes*bytes.Count(text, []byte("\n")))
 	if !x.hold(0) && x.parsed > smallRequest {
@@ -71,6 +76,10 @@ func (x *Exchange) readHeader() error {
 	header := &x.request.Header
 	x.account.awaitClient(readTimeout)
 	err := x.parseHeader()
+	x.length = int64(header.ContentLength())
+	if x.length < exchange.UnknownLength { // the parser's word for a request that states no body
+		x.length = 0
+	}
 	if err == nil && x.endsInDoubt() {
 		err = errDoubtful
 	}
@@ -80,7 +89,7 @@ func (x *Exchange) readHeader() error {
 	}
 	x.unreadable, x.answering, x.answered = nil, false, false
 	x.head, x.last = header.IsHead(), err != nil || header.ConnectionClose() || !header.IsHTTP11()
-	x.bodyUnread = header.ContentLength() > 0 || x.chunked()
+	x.bodyUnread = x.length != 0
 	switch {
 	case isConnect:
 		// A balancer takes any 2xx for the start of a tunnel, and then passes its client's bytes on unread.

@@ -18,12 +18,18 @@ const (
 )
 
 // SetDraining fails the readiness check, and makes each answer the last on its
-// connection. Requests that still come are served as ever.
-func (g *Gateway) SetDraining(draining bool) { g.draining.Store(draining) }
+// connection. Requests that still come are served as ever. Clients' streams are aborted after their stream_grace.
+func (g *Gateway) SetDraining(draining bool) {
+	g.draining.Store(draining)
+	g.streams.setDraining(draining)
+}
 
 // GiveUp is for a node that is about to exit. No request is tried from now on, so one
-// whose try fails is answered with the error.
-func (g *Gateway) GiveUp() { g.givenUp.Store(true) }
+// whose try fails is answered with the error. Streams are aborted.
+func (g *Gateway) GiveUp() {
+	g.givenUp.Store(true)
+	g.streams.endAll()
+}
 
 // SetCutOff fails the readiness check of a node that could answer no request.
 func (g *Gateway) SetCutOff(cutOff bool) { g.cutOff.Store(cutOff) }

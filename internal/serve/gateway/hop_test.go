@@ -13,7 +13,7 @@ import (
 func TestFieldsThatConnectionNamesEndAtTheGateway(t *testing.T) {
 	seen := make(chan http.Header, 1)
 	s := serve(t, func(x *Exchange) {
-		x.encode("/", "shop", sender{address: x.peer}, testID, 0)
+		x.encode("/", "shop", sender{address: x.peer}, testID, bodiesUpTo(0))
 		request, _ := abi.ParseRequest(x.encoded)
 		seen <- abi.HTTPHeader(request.Header)
 		x.answer(abi.Response{Status: http.StatusOK, Header: []abi.Field{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/serve/dispatch"
@@ -38,7 +39,7 @@ func (g *Gateway) Handle(x *Exchange) {
 	directory := g.directory.Load()
 	f, rest, ok := directory.find(x)
 	x.last = x.last || g.draining.Load()
-	if x.unreadable == nil && x.from == nil && (isHealthCheck(uri) || !ok || f == nil || x.asksForStream()) {
+	if x.unreadable == nil && x.from == nil && (isHealthCheck(uri) || !ok || f == nil || f.lacksWebSocket(x)) {
 		defer x.account.assign(x.owner)
 		g.paceOwnAnswer(x, host)
 	}
@@ -51,8 +52,8 @@ func (g *Gateway) Handle(x *Exchange) {
 		notFound.write(x, id)
 	case f == nil:
 		unknownFunction.write(x, id)
-	case x.asksForStream():
-		streamAsked.write(x, id)
+	case f.lacksWebSocket(x):
+		noWebSocket.write(x, id)
 	case x.from != nil:
 		f.handleCall(x, rest, host, id)
 	default:
@@ -63,29 +64,23 @@ func (g *Gateway) Handle(x *Exchange) {
 func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 	span := f.traceClient(x)
 	defer x.account.assign(x.owner)
+	defer x.endStream()
 	answer, trouble := f.admit(x, uri, host, id)
 	if span != nil {
 		span.End(outcomeOf(id.Value, answer, trouble))
 	}
 	if trouble == nil {
-		switch response, err := abi.ParseResponse(answer.Response); {
-		case err != nil:
-			trouble = badResponse
-		case isStream(response):
-			trouble = streamAnswered
-		case !f.holdAnswer(x, uri, answer.Response):
-			trouble = answerDropped
-		default:
-			defer x.account.budget.releaseAnswer(answer.Response)
-			f.answered.Add(1)
-			x.answer(response, id,
-				abi.Field{Name: InstanceHeader, Value: answer.Instance},
-				abi.Field{Name: snapshotHeader, Value: answer.Snapshot})
-			return
-		}
+		trouble = f.passOn(x, uri, id, answer)
 	}
+	if trouble == nil {
+		return
+	}
+	if ofBody := x.endUpload(); ofBody != nil && trouble.mayHaveRun {
+		trouble = ofBody.afterRunning()
+	}
+	x.endStream()
 	switch trouble {
-	case rateLimited:
+	case rateLimited, tooManyStreams:
 		f.rateLimited.Add(1)
 	case overShare:
 		f.overShare.Add(1)
@@ -105,6 +100,29 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 	trouble.write(x, id)
 }
 
+// passOn sends a function's answer, or else returns why not.
+func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch.Answer) *problem {
+	if answer.Body != nil {
+		defer answer.Body.Close()
+	}
+	own := []abi.Field{id, {Name: InstanceHeader, Value: answer.Instance}, {Name: snapshotHeader, Value: answer.Snapshot}}
+	head, err := abi.ParseHead(answer.Response)
+	if err != nil || !x.fits(head, answer.Body) {
+		return badResponse
+	}
+	if answer.Body != nil {
+		return f.relay(x, uri, head, answer, own)
+	}
+	x.endStream()
+	if !f.holdAnswer(x, uri, answer.Response) {
+		return answerDropped
+	}
+	defer x.account.budget.releaseAnswer(answer.Response)
+	f.answered.Add(1)
+	x.answerWithTrailer(head, answer.Trailer, own)
+	return nil
+}
+
 // splitURI cuts /function/<name> off the front.
 func splitURI(uri string) (name, rest string, ok bool) {
 	name, ok = strings.CutPrefix(uri, "/function/")
@@ -121,23 +139,29 @@ func splitURI(uri string) (name, rest string, ok bool) {
 }
 
 // admit reads the request and serves it. The deadline runs from the end of the
-// body, and nothing scarce is held before then.
+// body, or of its first part if it streams, and nothing scarce is held before then.
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
 	from, client := g.identify(x, host)
 	if x.call == nil {
 		x.account.budget.noteCaller(x.account.budget.shareOf(client))
 	}
-	trouble := x.encode(uri, host, from, id, int(spec.MaxBodyBytes))
+	trouble := x.encode(uri, host, from, id, spec)
 	budget := spec.Deadline
 	if trouble == nil && x.call != nil {
 		budget, trouble = admitCall(x.call.Terms, budget)
 	} else if trouble == nil && !f.withinRateLimit(x.encoded, spec.RateLimit) {
+		x.endStream()
 		f.pause(x.hangUp.ctx, client)
 		return dispatch.Answer{}, rateLimited
 	}
 	if trouble == nil && !(x.hold(0) && f.expectsRoom(x, uri)) {
 		trouble = x.refusal()
+	}
+	if trouble == nil && !f.expectsStreamRoom(x, uri) { // no demand, since more instances would not help
+		x.endStream()
+		f.pause(x.hangUp.ctx, client)
+		return dispatch.Answer{}, tooManyStreams
 	}
 	if trouble == nil || trouble == overloaded { // a refusal is demand too
 		f.count(&f.entered)
@@ -145,12 +169,13 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	if trouble != nil {
 		return dispatch.Answer{}, trouble
 	}
-	ctx := x.hangUp.beginRequest(x.in)
-	defer x.hangUp.endRequest()
-	ctx, endCall := x.callContext(ctx)
+	if x.upload == nil || x.upload.switched { // any other does so once it has been read
+		x.hangUp.beginRequest(x.in)
+	}
+	ctx, endCall := x.callContext(x.hangUp.ctx)
 	defer endCall()
 	began := time.Now()
-	answer, trouble := f.serve(ctx, x.response, x.encoded, route.Client, began.Add(budget))
+	answer, trouble := f.place(ctx, x.response, x.outgoing(), route.Client, began.Add(budget), spec.Idempotent && x.upload == nil)
 	took := time.Since(began)
 	f.requestTime.Add(int64(took))
 	f.latencies.record(took, spec.Deadline, trouble == nil)
@@ -158,17 +183,24 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 }
 
 // encode reads the body, and leaves the request in x.encoded.
-func (x *Exchange) encode(uri, host string, from sender, id abi.Field, bodyLimit int) *problem {
+func (x *Exchange) encode(uri, host string, from sender, id abi.Field, spec *manifest.Function) *problem {
 	b := abi.BeginRequest(x.encoded[:0], string(x.request.Header.Method()), uri, host)
 	traced := x.traceparent != ""
 	if traced {
 		b.AddField([]byte(tracing.Header), []byte(x.traceparent))
 	}
 	named := x.namedByConnection()
-	for rawName, value := range x.request.Header.AllInOrder() {
+	add := func(rawName, value []byte) {
 		if name := string(rawName); passesThrough(name) && !named.Has(name) && (x.call != nil || from.maySend(rawName)) &&
 			!strings.EqualFold(name, "Host") && !(traced && strings.EqualFold(name, tracing.Header)) {
 			b.AddField(rawName, value)
+		}
+	}
+	if x.h2 != nil {
+		x.h2.eachField(add)
+	} else {
+		for name, value := range x.request.Header.AllInOrder() {
+			add(name, value)
 		}
 	}
 	b.AddField([]byte("Via"), x.via())
@@ -184,7 +216,7 @@ func (x *Exchange) encode(uri, host string, from sender, id abi.Field, bodyLimit
 	x.encoded = b.End(nil)
 	x.hold(0)
 	bodyAt := len(x.encoded)
-	trouble := x.readBody(bodyLimit)
+	trouble := x.receiveBody(spec, from)
 	abi.SetBodyLength(x.encoded[:bodyAt], len(x.encoded)-bodyAt)
 	return trouble
 }
@@ -197,10 +229,13 @@ func (x *Exchange) namedByConnection() (named hop.Named) {
 	return named
 }
 
-var viaHTTP10, viaHTTP11 = []byte("1.0 forktree"), []byte("1.1 forktree")
+var viaHTTP10, viaHTTP11, viaHTTP2 = []byte("1.0 forktree"), []byte("1.1 forktree"), []byte("2 forktree")
 
 // via is this hop's entry in Via, which tells the version that the request came in.
 func (x *Exchange) via() []byte {
+	if x.h2 != nil {
+		return viaHTTP2
+	}
 	if x.request.Header.IsHTTP11() {
 		return viaHTTP11
 	}

@@ -27,12 +27,12 @@ var (
 	targetTooLong   = &problem{"target_too_long", http.StatusRequestURITooLong, false, "The request's path and query are too long."}
 	noProxyHeader   = &problem{"bad_request", http.StatusBadRequest, false, "A trusted proxy must send a PROXY header first."}
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
-	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP/1."}
-	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request announces trailers, which cannot be passed on. Send them as headers."}
-	streamAsked     = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "WebSocket and event streams are not supported: an answer is passed on only once it is whole."}
-	streamAnswered  = &problem{"streaming_unsupported", http.StatusNotImplemented, true, "The function began an event stream, but an answer is passed on only once it is whole."}
+	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP."}
+	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request announces trailers, which a Go function cannot get. Send them as headers."}
+	noWebSocket     = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "Only a server can take a WebSocket, and this is a Go function."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
 	overShare       = &problem{"overloaded", http.StatusTooManyRequests, false, "The function is overloaded, and this client has had its share. It is safe to send the request again."}
+	tooManyStreams  = &problem{"overloaded", http.StatusTooManyRequests, false, "The node has no room for another stream."}
 	rateLimited     = &problem{"rate_limited", http.StatusTooManyRequests, false, "This client has sent more than the function's rate limit allows. It is safe to send the request again."}
 	hungUp          = &problem{"client_closed_request", statusClientClosed, false, "The client closed its side of the connection while the request waited for an instance."}
 	noSnapshot      = &problem{"snapshot_unreachable", http.StatusServiceUnavailable, false, "The function has no instance, and no copy of its snapshot can be reached to start one."}
@@ -49,12 +49,22 @@ var (
 	notIdempotent = &problem{"overloaded", http.StatusTooManyRequests, false, "The instance that was free is of a revision that is not idempotent."}
 )
 
+// afterRunning is the same problem, for a request that the function had begun to read.
+func (p problem) afterRunning() *problem {
+	p.mayHaveRun = true
+	return &p
+}
+
 func (p *problem) write(x *Exchange, requestID abi.Field) {
 	p.writeWithRetry(x, requestID, 1)
 }
 
 // writeWithRetry is write, with the seconds that a 429 tells the client to wait.
 func (p *problem) writeWithRetry(x *Exchange, requestID abi.Field, seconds int) {
+	if mediaType := x.grpcType(); mediaType != "" {
+		x.answer(abi.Response{Status: http.StatusOK}, append(p.forGRPC(mediaType, seconds), requestID)...)
+		return
+	}
 	header := []abi.Field{{Name: "Content-Type", Value: "application/problem+json"}}
 	if p.status == http.StatusTooManyRequests {
 		header = append(header, abi.Field{Name: "Retry-After", Value: strconv.Itoa(seconds)})

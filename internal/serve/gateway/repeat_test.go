@@ -117,7 +117,7 @@ func TestALostRequestIsRunAgainOnlyIfItsNodeHeldItToIdempotentCode(t *testing.T)
 
 type panickingPeers struct{ Peers }
 
-func (panickingPeers) Call(context.Context, string, time.Duration, ...[]byte) ([]byte, error) {
+func (panickingPeers) Exchange(context.Context, string, time.Duration, mesh.Body, ...[]byte) ([]byte, mesh.Body, error) {
 	panic(panics.ErrOnPurpose)
 }
 

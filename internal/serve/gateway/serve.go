@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/peer/mesh"
@@ -11,18 +10,9 @@ import (
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
-
-// tableAge is how long a draining node holds back a refusal. The sender's table
-// may list no other node, and it would use up its tries before the next came.
-const tableAge = 100 * time.Millisecond
-
-// serve is place, for a request that no other node has set terms for.
-func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
-	return f.place(ctx, dst, request, origin, due, origin == route.Client && f.spec.Load().Idempotent)
-}
 
 // place finds the request an instance. It tries again only when it is certain
 // that the function has not seen the request, or the request is repeatable, and
@@ -30,8 +20,10 @@ func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.
 //
 // Only an idempotent revision runs a repeatable request, and the node that has the instance
 // sees to that. What this node believes of the function is only a guess at what will be accepted.
-func (f *Function) place(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time, repeatable bool) (dispatch.Answer, *problem) {
-	worst, client := overloaded, clientOf(request)
+func (f *Function) place(
+	ctx context.Context, dst []byte, request exchange.Request, origin route.Origin, due time.Time, repeatable bool,
+) (dispatch.Answer, *problem) {
+	worst, client := overloaded, clientOf(request.Head)
 	// A rerouted request had a place in this node's queue. It goes to a free lane if it can, or else gets that place back.
 	rerouted := false
 	for tries := 0; tries < route.MaxForwards && !f.gateway.givenUp.Load(); tries++ {
@@ -50,13 +42,9 @@ func (f *Function) place(ctx context.Context, dst, request []byte, origin route.
 		case choice.Verdict == route.Refuse && !(rerouted && origin == route.Client):
 			return answer, worst
 		default:
-			run := f.pool.Run
-			if repeatable {
-				run = f.pool.RunIdempotent
-			}
 			_, service := f.pool.Outlook()
 			var err error
-			answer, err = run(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
+			answer, err = f.pool.Exchange(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)), repeatable)
 			if errors.Is(err, dispatch.ErrBusy) {
 				return answer, worst
 			}
@@ -153,14 +141,16 @@ func (f *Function) wouldForward() bool {
 	return f.router.Choose(f.gateway.now(), question).Verdict == route.Forward
 }
 
-func (f *Function) forward(ctx context.Context, to route.Choice, request []byte, due time.Time, repeatable bool) handBack {
+func (f *Function) forward(ctx context.Context, to route.Choice, request exchange.Request, due time.Time, repeatable bool) handBack {
 	spec := f.spec.Load()
 	call := handOver{function: spec.Name, origin: route.SameSite, budget: time.Until(due) - to.RoundTrip, repeatable: repeatable}
+	call.hasBody, call.length, call.upgrade = request.Body != nil, request.Length, request.Upgrade
 	if to.Remote {
 		call.origin = route.OtherSite
 	}
 	f.spilled.Add(1)
-	payload, err := f.gateway.peers.Call(ctx, to.Node, time.Until(due)+spec.Timeout+route.ReplyMargin, call.appendHeader(nil), request)
+	timeout := time.Until(due) + spec.Timeout + route.ReplyMargin
+	payload, rest, err := f.gateway.peers.Exchange(ctx, to.Node, timeout, request.Body, call.appendHeader(nil), request.Head)
 	reply := handBack{wait: pool.Never, problem: nodeLost}
 	if errors.Is(err, mesh.ErrNotSent) {
 		reply.problem = overloaded
@@ -168,6 +158,11 @@ func (f *Function) forward(ctx context.Context, to route.Choice, request []byte,
 		if reply = parsed; repeatable && !reply.repeatable && reply.problem == overloaded {
 			reply.problem, reply.wait = notIdempotent, 0 // it could not read the call, and so has said nothing of its queue
 		}
+	}
+	if reply.problem == nil {
+		reply.answer.Body = rest
+	} else if rest != nil {
+		rest.Close()
 	}
 
 	f.mu.Lock()
@@ -177,52 +172,4 @@ func (f *Function) forward(ctx context.Context, to route.Choice, request []byte,
 		f.router.Refused(f.gateway.now(), to.Node)
 	}
 	return reply
-}
-
-var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}
-
-// ServePeer answers a request that another node has handed over.
-func (g *Gateway) ServePeer(ctx context.Context, from string, payload []byte) []byte {
-	call, ok := parseHandOver(payload)
-	f := g.directory.Load().functions[call.function]
-	if !ok || f == nil {
-		return handBack{wait: pool.Never, problem: overloaded, repeatable: call.repeatable}.encode()
-	}
-	if call.origin == route.OtherSite {
-		f.count(&f.fromOtherSites)
-	}
-	held := int64(connectionBytes + requestBytes + newBuffer + len(payload))
-	defer g.budget.add(-held)
-	g.budget.add(held)
-	if !g.budget.admits(held) {
-		wait, _ := f.pool.Outlook()
-		return handBack{wait: wait, problem: overloaded, repeatable: call.repeatable}.encode()
-	}
-	caller := callerOf(call)
-	if g.fillsLink(caller, from, refuseRepliesAt) { // unlike overloaded, this leaves the link open to other clients
-		wait, _ := f.pool.Outlook()
-		return handBack{wait: wait, problem: overShare, repeatable: call.repeatable}.encode()
-	}
-	buffer := peerBuffers.Get().(*[newBuffer]byte)
-	defer peerBuffers.Put(buffer)
-	reply := handBack{repeatable: call.repeatable}
-	span := g.tracePeer(call)
-	if terms, isCall := calls.ReadTerms(call.request); isCall {
-		ctx = calls.WithTerms(ctx, terms)
-	}
-	reply.answer, reply.problem = f.place(ctx, buffer[:0], call.request, call.origin, time.Now().Add(call.budget), call.repeatable)
-	if len(reply.answer.Response) > smallRequest {
-		if g.fillsLink(caller, from, dropRepliesAt) {
-			reply.answer, reply.problem = dispatch.Answer{}, answerDropped
-		}
-		g.largeCallers.add(g.now(), caller)
-	}
-	if span != nil {
-		span.End(outcomeOf("", reply.answer, reply.problem))
-	}
-	if reply.problem == overloaded && g.draining.Load() {
-		time.Sleep(min(tableAge, call.budget/4))
-	}
-	reply.wait, _ = f.pool.Outlook()
-	return reply.encode()
 }

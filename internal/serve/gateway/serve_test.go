@@ -20,9 +20,17 @@ import (
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
+
+// serve is place, for a whole request that no other node has set terms for.
+func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
+	return f.place(ctx, dst, exchange.Request{Head: request}, origin, due, origin == route.Client && f.spec.Load().Idempotent)
+}
+
+func bodiesUpTo(bytes int64) *manifest.Function { return &manifest.Function{MaxBodyBytes: bytes} }
 
 // The peer answers pings, so only the call's own timer can end the request. The
 // clock is the test's, and does not run while there is work to do.

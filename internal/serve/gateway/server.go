@@ -37,7 +37,7 @@ const (
 // A Handler answers a request. If it does not, the client is hung up on.
 type Handler func(*Exchange)
 
-// A Server speaks HTTP/1 to clients, with one goroutine for each connection.
+// A Server speaks HTTP/1 to clients, with one goroutine for each connection. HTTP/2 it leaves to net/http.
 //
 // The parser is fasthttp's. Its server is not used, because that reads a body
 // before the handler can refuse it. The reasons are in
@@ -145,11 +145,12 @@ func (s *Server) stop(each func(*client)) {
 type client struct {
 	connection
 	server  *Server
-	socket  rawio.Socket
 	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
+	used    bool           // it has carried a request in HTTP/1
 
-	mu   sync.Mutex // guards idle, and the deadline that goes with it
+	mu   sync.Mutex // guards these, and the deadline that goes with idle
 	idle bool
+	h2   *h2Conn // nil unless it speaks HTTP/2
 }
 
 func (s *Server) newClient(socket rawio.Socket) *client {
@@ -161,8 +162,9 @@ func (s *Server) newClient(socket rawio.Socket) *client {
 		fixed += tlsBytes
 	}
 	account := s.budget.open(rawStream(socket), readiness(socket), fixed)
-	c := &client{server: s, socket: socket, connection: connection{
-		conn: account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining,
+	c := &client{server: s, connection: connection{
+		socket: socket,
+		conn:   account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining,
 	}}
 	c.from, _ = socket.(*calls.Conn)
 	if s.proxies.Header == ProxyProtocol && s.proxies.include(c.peer.ip) {
@@ -246,7 +248,9 @@ func (c *client) await(uses int) bool {
 func (c *client) cutIdleShort() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.idle {
+	if c.h2 != nil {
+		time.AfterFunc(drainGrace, c.h2.goAway)
+	} else if c.idle {
 		c.account.awaitClient(drainGrace)
 	}
 }
@@ -257,11 +261,17 @@ func (c *client) serveArrived() (open, answered bool) {
 	x := newExchange(c.connection)
 	defer x.release()
 	for ; ; x.trim() {
-		if err := x.readHeader(); errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) {
+		err := x.readHeader()
+		if err == errHTTP2 && !c.used {
+			c.serveHTTP2(x.in)
+			return false, false
+		}
+		c.used = true
+		if errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return false, false
 		}
 		if c.server.handler(x); !x.answered {
-			dropUnsent(c.socket) // or the kernel would keep what is unsent
+			c.resetOnClose(true) // or the kernel would keep what is unsent
 			return false, false
 		}
 		if x.last || !x.moreArrived() {

@@ -26,7 +26,7 @@ func echo(x *Exchange) {
 	uri, host := x.Target()
 	trouble := x.unreadable
 	if trouble == nil {
-		trouble = x.encode(uri, host, sender{address: x.peer}, testID, 1<<20)
+		trouble = x.encode(uri, host, sender{address: x.peer}, testID, bodiesUpTo(1<<20))
 	}
 	if trouble != nil {
 		trouble.write(x, testID)
@@ -197,7 +197,7 @@ func TestALargeBodyIsNotCopied(t *testing.T) {
 	const size, requests = 500_000, 40
 	request := fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", post, size, make([]byte, size))
 	s := serve(t, func(x *Exchange) {
-		x.encode("/", "shop", sender{address: x.peer}, testID, size)
+		x.encode("/", "shop", sender{address: x.peer}, testID, bodiesUpTo(size))
 		overloaded.write(x, testID)
 	})
 	var before, after runtime.MemStats

@@ -1,24 +1,246 @@
 package gateway
 
 import (
-	"bytes"
+	"context"
+	"io"
+	"math"
+	"net/http"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
-// asksForStream reports whether nothing but a WebSocket or an event stream would
-// answer the request. Any other upgrade is optional, and is ignored.
-func (x *Exchange) asksForStream() bool {
+// This file decides when an exchange with a client becomes a stream, and sees it into and out of the room.
+
+const (
+	// A body of no stated length is passed on whole if it ends this soon after its first piece, since a whole
+	// request can be repeated, and any server can read it. For gRPC, either side may be waiting for the other to speak.
+	gatherTime, h2cGatherTime = 250 * time.Millisecond, time.Millisecond
+	// uploadPatience is how far a streamed body may fall behind slowestUpload, unless it is for an HTTP/2 server.
+	uploadPatience = time.Minute
+	// pumpBytes is charged for the goroutines and the state with which the mesh or a runtime carries a stream.
+	pumpBytes = 8 << 10
+
+	// webSocket is the only protocol that a client may switch to. With h2c it could send requests that no gateway has seen.
+	webSocket = "websocket"
+)
+
+// asksForWebSocket ignores any other upgrade, as HTTP allows.
+func (x *Exchange) asksForWebSocket() bool {
 	header := &x.request.Header
-	accept := header.Peek("Accept")
-	return bytes.Contains(bytes.ToLower(header.Peek("Upgrade")), []byte("websocket")) ||
-		!bytes.Contains(accept, []byte(",")) && abi.IsEventStream(string(accept))
+	upgrade := header.Peek("Upgrade")
+	return len(upgrade) > 0 && httpguts.HeaderValuesContainsToken([]string{string(upgrade)}, webSocket) &&
+		x.h2 == nil && header.IsHTTP11() && header.IsGet() && x.length == 0
 }
 
-func isStream(r abi.Response) bool {
-	return slices.ContainsFunc(r.Header, func(f abi.Field) bool {
+func (f *Function) lacksWebSocket(x *Exchange) bool {
+	return f.spec.Load().Runtime != manifest.RuntimeProcess && x.asksForWebSocket()
+}
+
+// mayStreamBody reports whether the function may get the request before its body has ended.
+func (x *Exchange) mayStreamBody(spec *manifest.Function) bool {
+	switch {
+	case !x.bodyUnread || spec.Runtime != manifest.RuntimeProcess:
+		return false
+	case x.length == exchange.UnknownLength:
+		return !spec.LimitsBodies() || spec.Protocol == manifest.ProtocolH2C || x.announcesTrailer()
+	}
+	return !spec.LimitsBodies() && x.length > spec.MaxBodyBytes
+}
+
+// receiveBody appends to x.encoded as much of the body as is worth waiting for, and leaves the rest in x.upload.
+func (x *Exchange) receiveBody(spec *manifest.Function, from sender) *problem {
+	if x.asksForWebSocket() {
+		x.upload = x.newUpload(from, math.MaxInt64)
+		x.upload.switched, x.upload.left = true, exchange.UnknownLength
+		return nil
+	}
+	if !x.mayStreamBody(spec) {
+		return x.readBody(int(spec.MaxBodyBytes))
+	}
+	limit := spec.MaxBodyBytes
+	if !spec.LimitsBodies() {
+		limit = math.MaxInt64
+	}
+	x.inviteBody()
+	x.upload = x.newUpload(from, limit)
+	return x.gather(spec)
+}
+
+func (x *Exchange) gather(spec *manifest.Function) *problem {
+	start, enough := len(x.encoded), exchange.PieceBytes
+	var timeUp <-chan time.Time
+	if x.length == exchange.UnknownLength {
+		enough = int(spec.MaxBodyBytes) + 1
+		if spec.Protocol == manifest.ProtocolH2C {
+			timeUp = time.After(h2cGatherTime)
+		}
+	}
+	for len(x.encoded)-start < enough {
+		piece, err := x.upload.nextBy(timeUp)
+		if err == io.EOF && len(x.upload.Trailer()) == 0 {
+			x.endUpload()
+		}
+		if piece == nil {
+			return problemOfBody(err)
+		}
+		size := len(x.encoded) + len(piece)
+		if size > cap(x.encoded) && !x.grow(max(size, min(2*size, start+enough)), max(size, start+enough)) {
+			return x.refusal()
+		}
+		x.encoded = append(x.encoded, piece...)
+		if timeUp == nil && x.length == exchange.UnknownLength {
+			timeUp = time.After(gatherTime)
+		}
+	}
+	return nil
+}
+
+// outgoing is the request as the function is to get it.
+func (x *Exchange) outgoing() exchange.Request {
+	request := exchange.Request{Head: x.encoded}
+	if x.upload != nil {
+		request.Body, request.Length = x.stream.up.watch(x.upload), x.length
+		if x.upload.switched {
+			request.Upgrade = webSocket
+		} else if x.h2 != nil { // it takes bytes in before the first is read
+			x.stream.up.lend(1, time.Now())
+		}
+	}
+	return request
+}
+
+// expectsStreamRoom reports whether the request may run, as far as the room for streams goes. One that is a stream enters it.
+func (f *Function) expectsStreamRoom(x *Exchange, uri string) bool {
+	g := f.gateway
+	if x.upload == nil && g.streams.fullness.Load() < refuseHogStreamsAt {
+		return true
+	}
+	client := clientOf(x.encoded)
+	if !g.streams.invites(client) {
+		return x.upload == nil && !abi.IsEventStream(string(x.request.Header.Peek("Accept"))) &&
+			!g.streams.paths.has(time.Since(g.streams.budget.born), f.pathOf(uri))
+	}
+	if x.upload != nil {
+		f.openStream(x, uri, client, 0)
+		if !x.upload.switched && f.spec.Load().Protocol != manifest.ProtocolH2C {
+			x.upload.setPatience(uploadPatience)
+		}
+	}
+	return true
+}
+
+// openStream moves an exchange from the budget to the room for streams.
+func (f *Function) openStream(x *Exchange, uri string, client fair.Client, headBytes int) {
+	hangUp, upload := x.hangUp, x.upload
+	x.room, x.stream = f.gateway.streams, &openStream{
+		client: client, path: f.pathOf(uri), socket: x.h2 == nil, grace: f.spec.Load().StreamGrace,
+		fixed: x.account.lend() + pumpBytes + int64(headBytes),
+		abort: func() {
+			hangUp.cancel()
+			if upload != nil {
+				upload.Close()
+			}
+		},
+	}
+	x.room.enter(x.stream)
+	if x.h2 != nil {
+		x.h2.conn.streamOpened(x.room, client)
+	}
+}
+
+// endUpload returns what was wrong with the client's body, if anything.
+func (x *Exchange) endUpload() *problem {
+	if x.upload == nil {
+		return nil
+	}
+	err := x.upload.finish()
+	x.hangUp.endRequest()
+	x.upload, x.bodyUnread = nil, x.bodyUnread && err != io.EOF
+	return problemOfBody(err)
+}
+
+// endStream ends the reading of the request, and makes the exchange an ordinary one again.
+func (x *Exchange) endStream() {
+	x.endUpload()
+	x.hangUp.endRequest()
+	if x.h2 != nil {
+		x.h2.Close() // or net/http would keep what the client still sends
+	}
+	if x.stream == nil {
+		return
+	}
+	x.room.leave(x.stream)
+	if x.h2 != nil {
+		x.h2.conn.streamEnded(x.room)
+	} else if x.hangUp.ctx.Err() != nil {
+		x.last = true
+	}
+	x.stream = nil
+	x.account.reclaim()
+}
+
+func (f *Function) chargeInstance(s *openStream, body exchange.Body) {
+	if _, forwarded := body.(bufferedBody); !forwarded && f.spec.Load().Protocol != manifest.ProtocolH2C {
+		f.gateway.streams.reachInstance(s)
+	}
+}
+
+// relay passes on an answer that has a Body, until that ends, the client leaves or the room aborts it.
+// It returns a problem only if it has sent nothing.
+func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer dispatch.Answer, own []abi.Field) *problem {
+	spec, body := f.spec.Load(), answer.Body
+	out := pieceWriter{x: x, left: statedLength(head), allowed: math.MaxInt64, patience: spec.IdleTimeout}
+	if spec.LimitsBodies() && !isEndless(head) {
+		out.allowed = spec.MaxBodyBytes
+	}
+	if max(out.left, int64(len(head.Body))) > out.allowed {
+		return badResponse
+	}
+	if x.stream == nil {
+		client := clientOf(x.encoded)
+		if !f.gateway.streams.admits(client) {
+			return answerDropped
+		}
+		f.openStream(x, uri, client, len(answer.Response))
+	}
+	f.chargeInstance(x.stream, body)
+	f.answered.Add(1)
+
+	conn, interrupted := x.conn, make(chan struct{})
+	stop := context.AfterFunc(x.hangUp.ctx, func() {
+		defer close(interrupted)
+		_ = conn.SetWriteDeadline(time.Now()) // if this fails, so does the write
+		body.Close()
+	})
+	defer func() {
+		if !stop() {
+			<-interrupted
+		}
+	}()
+	x.answerInPieces(head, x.stream.down.watch(body), out, own)
+	if !x.answered {
+		f.aborted.Add(1)
+	}
+	return nil
+}
+
+// isEndless reports whether an answer is a series of messages, and not one body that max_body_kb could bound.
+func isEndless(head abi.Response) bool {
+	return head.Status == http.StatusSwitchingProtocols || slices.ContainsFunc(head.Header, func(f abi.Field) bool {
 		return abi.IsEventStream(f.Value) && strings.EqualFold(f.Name, "Content-Type")
 	})
+}
+
+// fits reports whether a function may answer this request so.
+func (x *Exchange) fits(head abi.Response, body exchange.Body) bool {
+	return head.Status != http.StatusSwitchingProtocols || body != nil && x.upload != nil && x.upload.switched
 }

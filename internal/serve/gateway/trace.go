@@ -32,6 +32,6 @@ func outcomeOf(requestID string, answer dispatch.Answer, trouble *problem) traci
 	if trouble != nil {
 		return tracing.Outcome{RequestID: requestID, Status: trouble.status, Problem: trouble.code}
 	}
-	response, _ := abi.ParseResponse(answer.Response) // a bad one has no status
+	response, _ := abi.ParseHead(answer.Response) // a bad one has no status
 	return tracing.Outcome{RequestID: requestID, Status: response.Status, Instance: answer.Instance, Snapshot: answer.Snapshot}
 }

@@ -1,0 +1,260 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/sys/panics"
+)
+
+// resetTime is how long the reset of a stream may wait for the socket, before all of the connection is closed.
+const resetTime = 2 * time.Second
+
+// ServeHTTP makes an Exchange of a request, to which the stream is what a socket is to one in HTTP/1.
+func (h *h2Conn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c, budget := h.client, h.client.server.budget
+	if budget.strained() && budget.isHog(c.owner, 0) { // as a new connection of its would be
+		h.Close()
+	} else if h.serve(w, r) {
+		return
+	}
+	panic(http.ErrAbortHandler)
+}
+
+func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
+	c := h.client
+	defer func() {
+		if bug := recover(); bug != nil {
+			panics.Report(c.server.log, "a client's request", bug)
+		}
+	}()
+	first := h.requestBegan()
+	defer h.requestEnded()
+
+	s := newH2Request(h, w, r)
+	own := c.connection
+	// Bytes in the socket may be this request's, but room there does not mean that it may send.
+	ready := func(event int16) bool {
+		return event == unix.POLLIN && !c.server.budget.isHog(c.owner, 0) && c.account.ready(event)
+	}
+	own.account = c.server.budget.open(s, ready, connectionBytes)
+	defer c.server.budget.close(own.account)
+	own.account.assign(c.owner)
+	own.account.hadOwnAnswer = !first
+	own.conn, own.hangUp, own.h2 = own.account, &hangUp{}, s
+	own.hangUp.ctx, own.hangUp.cancel = context.WithCancel(r.Context())
+	defer own.hangUp.cancel()
+
+	x := newExchange(own)
+	defer x.release()
+	x.takeHeader(r)
+	c.server.handler(x)
+	if x.last || x.account.wasShed() {
+		h.goAway()
+	}
+	return x.answered
+}
+
+// takeHeader is readHeader, for a request that net/http has read.
+func (x *Exchange) takeHeader(r *http.Request) {
+	x.account.awaitClient(readTimeout)
+	x.request.Reset()
+	header, size := &x.request.Header, len(r.RequestURI)
+	header.DisableSpecialHeader()
+	header.SetMethod(r.Method)
+	for name, values := range r.Header {
+		for _, value := range values {
+			header.Add(name, value)
+			size += 2*(len(name)+len(value)) + parsedFieldBytes
+		}
+	}
+	x.parsed = max(x.parsed, size)
+	x.length = r.ContentLength
+	if len(r.Trailer) > 0 && x.length != 0 {
+		x.length = exchange.UnknownLength
+	}
+	x.unreadable, x.answering, x.answered, x.last = nil, false, false, false
+	x.head, x.bodyUnread = r.Method == http.MethodHead, x.length != 0
+	var err error
+	x.uri, x.host, err = parseTarget(r.RequestURI, r.Host)
+	switch {
+	case strings.EqualFold(r.Method, http.MethodConnect):
+		x.unreadable = noTunnel
+	case err != nil || !httpguts.ValidHeaderFieldName(r.Method) || strings.Contains(x.uri, " "): // in HTTP/1 they would say more
+		x.unreadable = malformed
+	case x.unnamed && !isHealthCheck(x.uri):
+		x.unreadable = noProxyHeader
+	case !x.hold(0) && x.parsed > smallRequest:
+		x.unreadable = x.refusal()
+	}
+}
+
+// An h2Request is one stream of an h2Conn.
+type h2Request struct {
+	net.Conn         // for its addresses
+	conn             *h2Conn
+	w                http.ResponseWriter
+	r                *http.Request
+	reading, writing deadline
+}
+
+func newH2Request(h *h2Conn, w http.ResponseWriter, r *http.Request) *h2Request {
+	s := &h2Request{Conn: h, conn: h, w: w, r: r}
+	control, past := http.NewResponseController(w), time.Unix(1, 0)
+	// HTTP/2 supports both deadlines, so neither fails.
+	s.reading.interrupt = func() { _ = control.SetReadDeadline(past) }
+	s.writing.interrupt = func() {
+		_ = control.SetWriteDeadline(past)
+		time.AfterFunc(resetTime, func() {
+			if s.writing.isWaiting() {
+				h.Close()
+			}
+		})
+	}
+	return s
+}
+
+func (s *h2Request) Read(p []byte) (int, error) {
+	if err := s.reading.begin(); err != nil {
+		return 0, err
+	}
+	defer s.reading.end()
+	return s.r.Body.Read(p)
+}
+
+// Write leaves nothing for net/http to send later, when no account or deadline would cover it.
+func (s *h2Request) Write(p []byte) (int, error) {
+	if err := s.writing.begin(); err != nil {
+		return 0, err
+	}
+	defer s.writing.end()
+	n, err := s.w.Write(p)
+	if err == nil {
+		err = http.NewResponseController(s.w).Flush()
+	}
+	return n, err
+}
+
+func (s *h2Request) eachField(do func(name, value []byte)) {
+	for name, values := range s.r.Header {
+		for _, value := range values {
+			do([]byte(name), []byte(value))
+		}
+	}
+}
+
+func (s *h2Request) writeHeader(status int) {
+	if header := s.w.Header(); header["Content-Type"] == nil {
+		header["Content-Type"] = nil // or net/http would guess one
+	}
+	s.w.WriteHeader(status)
+}
+
+func (s *h2Request) setTrailer(trailer []abi.Field) {
+	for _, field := range trailer {
+		if mayTrail(field) {
+			s.w.Header().Add(http.TrailerPrefix+http.CanonicalHeaderKey(field.Name), field.Value)
+		}
+	}
+}
+
+func (s *h2Request) trailer() (fields []abi.Field) {
+	for name, values := range s.r.Trailer {
+		for _, value := range values {
+			fields = append(fields, abi.Field{Name: name, Value: value})
+		}
+	}
+	return fields
+}
+
+func (s *h2Request) Await() error      { return nil }
+func (s *h2Request) CloseWrite() error { return nil }
+func (s *h2Request) Close() error      { return s.r.Body.Close() }
+
+func (s *h2Request) SetReadDeadline(t time.Time) error {
+	s.reading.set(t)
+	return nil
+}
+
+func (s *h2Request) SetWriteDeadline(t time.Time) error {
+	s.writing.set(t)
+	return nil
+}
+
+func (s *h2Request) SetDeadline(t time.Time) error {
+	s.reading.set(t)
+	s.writing.set(t)
+	return nil
+}
+
+// A deadline acts as a socket's does: only on a call that waits. Those of net/http end the stream whenever they pass.
+type deadline struct {
+	interrupt func()
+
+	mu      sync.Mutex
+	at      time.Time
+	waiting bool
+	timer   *time.Timer
+}
+
+func (d *deadline) set(at time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.at = at
+	d.schedule()
+}
+
+func (d *deadline) begin() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.passed() {
+		return os.ErrDeadlineExceeded
+	}
+	d.waiting = true
+	d.schedule()
+	return nil
+}
+
+func (d *deadline) end() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waiting = false
+	d.schedule()
+}
+
+func (d *deadline) isWaiting() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.waiting
+}
+
+func (d *deadline) passed() bool { return !d.at.IsZero() && time.Until(d.at) <= 0 }
+
+func (d *deadline) schedule() {
+	switch due := d.waiting && !d.at.IsZero(); {
+	case due && d.timer == nil:
+		d.timer = time.AfterFunc(time.Until(d.at), d.fire)
+	case due:
+		d.timer.Reset(time.Until(d.at))
+	case d.timer != nil:
+		d.timer.Stop()
+	}
+}
+
+func (d *deadline) fire() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.waiting && d.passed() {
+		d.interrupt()
+	}
+}
