@@ -176,7 +176,7 @@ func (c *conn) contain(handle func()) {
 
 // accept starts serving a call, which can be cancelled from the next frame on.
 func (c *conn) accept(call frame) {
-	c.mu.Lock() // so that Drain sees every call that it did not turn away
+	c.mu.Lock()                                               // so that Drain sees every call that it did not turn away
 	if c.serving[call.id] != nil || call.id > math.MaxInt64 { // its body's number would be another's
 		c.mu.Unlock()
 		c.close()

@@ -99,7 +99,7 @@ func (c *Certificates) choose(hello *tls.ClientHelloInfo) (*tls.Certificate, err
 
 // UseTLS makes the server speak HTTPS alone. Call it before Serve.
 func (s *Server) UseTLS(c *Certificates) {
-	s.tls = &tls.Config{GetCertificate: c.choose, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	s.tls = &tls.Config{GetCertificate: c.choose, MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}
 }
 
 // A stream is a client's connection, plain or not.
@@ -179,5 +179,5 @@ func (s *secureStream) Read(p []byte) (int, error) {
 	return 1, nil
 }
 
-// Close sends no alert, which could block. Every answer states its length.
+// Close sends no alert, which could block. An answer that only a close ends gets one from CloseWrite.
 func (s *secureStream) Close() error { return s.NetConn().Close() }
