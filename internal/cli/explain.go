@@ -19,7 +19,8 @@ func explainCommand() *cobra.Command {
 		Short: "Show why forks went where they did",
 		Long: `Show why recent forks went where they did: the need, when each candidate was
 predicted to serve and how many requests it would save, the parents, the mode,
-and how long the chosen node then took. Name a function, a node, both, or an
+and how long the chosen node then took. Where room or memory is short, it also shows
+how they were divided between the functions. Name a function, a node, both, or an
 instance. Nodes keep their latest events in memory, so old reasons are forgotten.`,
 		Example: `  forktree explain checkout
   forktree explain checkout s1-n0
@@ -86,6 +87,11 @@ func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 		at := e.Time.AsTime().Local().Format(clockLayout)
 		if e.Kind == string(event.Refused) {
 			fmt.Fprintf(w, "%s  %s: refused at %s: %s\n\n", at, e.Function, e.Subject(), e.Reason)
+			continue
+		}
+		if e.Kind == string(event.Allotted) {
+			fmt.Fprintf(w, "%s  %s is allotted %d instances by %s, as %s\n", at, e.Function, e.Ready, e.Why.GetPlanner(), e.Why.GetNeed())
+			fmt.Fprintf(w, "  %s\n\n", strings.ReplaceAll(e.Reason, "; ", "\n  "))
 			continue
 		}
 		as := e.Mode + " fork"

@@ -68,6 +68,7 @@ func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 	for i, local := range locals {
 		if f := l.function(local.Function); f != nil {
 			locals[i].Ceiling, locals[i].Checking = f.ceiling(local.Live, freeMemory), !f.fit.known
+			locals[i].MemoryBound, locals[i].InstanceBytes = f.fit.fits() && !l.catalog.CutOff(), f.ownBytes()+f.record.Spec.DirtyBudgetBytes
 			if f.fit.known {
 				f.knownCeiling.Store(locals[i].Ceiling)
 			} else {
@@ -84,13 +85,18 @@ func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 	}
 }
 
+// ownBytes is the memory that a new instance shares with no other.
+func (f *function) ownBytes() int64 {
+	if f.fit.cold {
+		return f.record.Spec.Start.Bytes
+	}
+	return f.fit.CopyBytes
+}
+
 // ceiling returns the most instances that fitness and memory allow, or nil if
 // only the node's room limits them. live instances are already paid for.
 func (f *function) ceiling(live int, freeMemory int64) *int {
-	ownBytes := f.fit.CopyBytes
-	if f.fit.cold {
-		ownBytes = f.record.Spec.Start.Bytes
-	}
+	ownBytes := f.ownBytes()
 	switch {
 	case !f.fit.known:
 		return &live

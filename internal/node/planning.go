@@ -71,13 +71,14 @@ func (l *loop) obey(f *function, order plan.Order) {
 	f.pool.SetRunsInFleet(order.Outlook.FleetReady > 0)
 	l.syncKeep(f)
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
-		l.fetch(f, fetch.Feed)
+		l.fetch(f, fetch.Feed, order.Allotment.MayTake)
 	}
 	if follow := order.Follow; follow != nil && follow.Snapshot == f.snapshot.String() {
 		l.depot.Follow(f.snapshot, follow.Feed)
 	}
 	l.obeyStandby(f, order)
 	f.pool.SetAllowance(order.Allowance)
+	f.pool.SetAllotment(order.Allotment)
 	if !l.drainer.reached(replacing) { // a draining node keeps its instances until it is relieved
 		f.pool.SetTarget(order.Instances)
 	}
@@ -104,12 +105,12 @@ func (l *loop) syncKeep(f *function) {
 	f.pool.SetKeep(keep)
 }
 
-func (l *loop) fetch(f *function, feed source.Feed) {
+func (l *loop) fetch(f *function, feed source.Feed, mayTakeRoom bool) {
 	l.stopStandby()
 	l.noteArrival(f, true)
 	l.syncPreferences()
 	var refusal string
-	if l.shared.Room.Free()+f.pool.Status().Live == 0 {
+	if l.shared.Room.Free()+f.pool.Status().Live == 0 && !mayTakeRoom {
 		refusal = "the node has no room"
 	} else if f.fit.Err != nil {
 		refusal = f.fit.Err.Error()
@@ -159,7 +160,7 @@ func (l *loop) understate(locals []plan.Local) {
 	}
 	for i := range locals {
 		local := &locals[i]
-		local.Ceiling, local.Limit = new(0), 0
+		local.Ceiling, local.MemoryBound, local.Limit = new(0), false, 0
 		f := l.function(local.Function) // nil for a canary's companion
 		if l.drainer.reached(empty) || l.drainer.reached(unlisted) && (f == nil || f.servedBeyond(l.Name)) {
 			local.Serving, local.Capacity = false, 0

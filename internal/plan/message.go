@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/heat"
@@ -109,6 +110,9 @@ type Local struct {
 	// Ceiling is the most instances that it has memory for, where each needs its
 	// own, or 0 if it does not fit the snapshot. Otherwise it is nil.
 	Ceiling *int `cbor:",omitempty"`
+	// MemoryBound says that nothing but free memory sets Ceiling. InstanceBytes is what is set aside for each instance.
+	MemoryBound   bool  `cbor:",omitempty"`
+	InstanceBytes int64 `cbor:",omitempty"`
 	// Checking says that it does not yet know whether it fits the snapshot, or that it alone
 	// lacks etcd and can take no rights, so Ceiling may soon rise.
 	Checking bool `cbor:",omitempty"`
@@ -141,7 +145,8 @@ type Order struct {
 	Function  string
 	Idle      bool `cbor:",omitempty"` // the next order comes when there is a change
 	Instances int
-	Allowance pool.Allowance `cbor:",omitzero"`
+	Allowance pool.Allowance  `cbor:",omitzero"`
+	Allotment allot.Allotment `cbor:",omitzero"`
 	// Keep is the node's part of the ready instances that make up the floor, or nil
 	// if the planner cannot tell. The node acts on Agent.Keep, which follows it.
 	Keep     *int `cbor:",omitempty"`
@@ -265,6 +270,8 @@ type SiteSummary struct {
 	LargestRoom       int // of any one node
 	Sluggish          int // nodes that would do as much with an instance fewer
 
+	// Contested is the part of Room that it would have to take from other functions.
+	Contested int `cbor:",omitempty"`
 	// Of Ready, those that rights and room allow, and those that are kept for the floor.
 	Lasting, Kept int `cbor:",omitempty"`
 	// Starting are the instances that nodes have been asked for or have begun, and that are not ready.
@@ -309,6 +316,10 @@ type SitePlan struct {
 	Further  []route.Site `cbor:",omitempty"` // the other sites that serve, while a node is Lost
 	// Overflow is the busy instances that other sites need here, because they are full.
 	Overflow float64 `cbor:",omitempty"`
+	// Inflow is the same by the forecast of their rates.
+	Inflow float64 `cbor:",omitempty"`
+	// Min is the part of the site's floor that makes up the function's minimum.
+	Min int `cbor:",omitempty"`
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.

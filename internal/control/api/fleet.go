@@ -66,7 +66,8 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 	// Any node may have been a planner at the time.
 	var logs []*apiv1.EventsResponse
 	logs, response.Unreachable = fanOut(ctx, s, s.config.Catalog.View().Members, func(ctx context.Context, node apiv1.NodeServiceClient) (*apiv1.EventsResponse, error) {
-		return node.Events(ctx, &apiv1.EventsRequest{Function: function, Kinds: []string{string(event.Placed), string(event.Serving), string(event.Refused)}})
+		kinds := []string{string(event.Placed), string(event.Serving), string(event.Refused), string(event.Allotted)}
+		return node.Events(ctx, &apiv1.EventsRequest{Function: function, Kinds: kinds})
 	})
 	for _, log := range logs {
 		for _, e := range log.Events {

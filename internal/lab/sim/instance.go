@@ -61,7 +61,7 @@ func (d *deployment) fork() {
 	if in.mode == "" || d.source.whole && d.forkedFor == in.snapshot {
 		in.mode = "local"
 	}
-	d.freeRoom--
+	d.setShare(d.share.Plus(1))
 	if d.starting++; d.ready+d.starting == 1 {
 		d.firstAt = d.now
 	}
@@ -347,7 +347,7 @@ func (in *instance) kill() {
 			img.lastUse = d.now
 		}
 		d.instances = slices.DeleteFunc(d.instances, func(other *instance) bool { return other == in })
-		d.freeRoom++
+		d.setShare(d.share.Plus(-1))
 		d.fn.countInstances(d.now-d.zero, -1)
 		d.logAbout(in.snapshot, event.Event{Kind: event.InstanceGone, Instance: in.id, Reason: in.retiredFor})
 		d.reconcile()

@@ -51,7 +51,7 @@ func (d *deployment) reconcileMix(want int) {
 	if d.source.snapshot != nil {
 		d.changeMix(want)
 	}
-	for len(d.queue) > 0 && len(d.idle) > 0 && d.ready <= d.purse.Usable() {
+	for len(d.queue) > 0 && len(d.idle) > 0 && d.ready <= d.share.Limit(d.purse.Usable()) {
 		d.enqueue(d.dequeue())
 	}
 }
@@ -75,14 +75,14 @@ func (d *deployment) changeMix(want int) {
 	}
 	change := d.remixer.Next(d.age(), mix, d.state(), want)
 	d.retireSome(-change.Outdated, false, "another revision took its traffic")
-	d.retireSome(-change.Main, true, "no longer needed")
+	d.retireSome(-change.Main, true, d.share.WhyEnd(d.ready))
 	if change.Main > 0 && d.source.onDisk {
 		if err := d.loadLazily(d.source.snapshot); err != nil {
 			d.fail(err.Error())
 		}
 		return
 	}
-	for ; change.Main > 0 && d.freeRoom > 0; change.Main-- {
+	for ; change.Main > 0 && d.room.For(d.share) > 0; change.Main-- {
 		d.fork()
 	}
 }

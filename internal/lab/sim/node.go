@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
@@ -48,7 +49,8 @@ type node struct {
 	knownRequests    int // of the ledger's
 	catalogRevision  int64
 	syncing          bool
-	freeRoom, spares int
+	room             allot.Room
+	spares           int
 	blanks           map[bool]*blanks // by whether they are for servers
 	cpuAt            time.Duration
 	cpuUsed, idleCPU float64
@@ -71,7 +73,7 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	m.lives++
 	n := &node{
 		world: w, machine: m, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
-		timerAt: never, freeRoom: w.Scenario.Fleet.InstancesPerNode, blanks: map[bool]*blanks{},
+		timerAt: never, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode}, blanks: map[bool]*blanks{},
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
 	if m.node, n.unconfirmed = n, unconfirmed; unconfirmed {
@@ -294,7 +296,7 @@ func (n *node) observe() plan.Observation {
 	if n.staleHeat == 0 {
 		free, idle := n.memory()
 		seen.Heat = &heat.Report{
-			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.freeRoom, FreeMemory: int64(free + idle),
+			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.room.Free, FreeMemory: int64(free + idle),
 			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(), Disk: n.diskRate,
 			Cores: n.machine.cores.count, IdleCPU: n.idleCPU,
 		}
@@ -331,7 +333,7 @@ func (d *deployment) obey(order plan.Order) {
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == d.newest.id && d.copy != plan.Arriving && d.copy != plan.Whole {
 		d.stopStandby()
 		refusal := errNoRoom
-		if d.freeRoom+len(d.instances) > 0 {
+		if d.room.Free+len(d.instances) > 0 || order.Allotment.MayTake {
 			refusal = d.fetchMain(fetch.Feed)
 		}
 		if refusal != nil {
@@ -342,6 +344,7 @@ func (d *deployment) obey(order plan.Order) {
 	}
 	d.obeyStandby(order)
 	d.sizer.Allowance = order.Allowance
+	d.setShare(allot.Share{Allotment: order.Allotment, Instances: d.share.Instances})
 	if d.phase == inService {
 		d.sizer.Target = order.Instances
 	}

@@ -56,7 +56,7 @@ func (w *world) beginObserving() {
 	w.after(w.Scenario.Score.From, func() {
 		cpuBefore = w.cpuSeconds()
 		for n := range w.nodes {
-			if n.freeRoom == w.Scenario.Fleet.InstancesPerNode {
+			if n.room.Free == w.Scenario.Fleet.InstancesPerNode {
 				w.seen.IdleBytes = append(w.seen.IdleBytes, int64(n.heldBytes(w.Standby != policy.StandbyOff)))
 			}
 		}

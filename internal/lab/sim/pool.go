@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
@@ -47,6 +48,7 @@ type deployment struct {
 	computed        time.Duration // by its instances, since the last measurement
 	cold, alarmed   bool          // its instances start as replicas; see setAlarm
 	purse           quota.Purse
+	share           allot.Share
 	source          forkSource
 	forkedFor       *snapshot
 	instances, idle []*instance
@@ -111,11 +113,13 @@ func (d *deployment) dropRetired() {
 	})
 }
 
+func (d *deployment) setShare(next allot.Share) { d.room, d.share = d.room.After(d.share, next), next }
+
 func (d *deployment) allowed() int {
 	if d.now < d.forkAt {
-		return min(d.purse.Usable(), len(d.instances))
+		return min(d.purse.Usable(), d.share.Limit(len(d.instances)))
 	}
-	return min(d.purse.Usable(), len(d.instances)+d.freeRoom)
+	return min(d.purse.Usable(), d.room.Most(d.share))
 }
 
 func (d *deployment) state() pool.State {
@@ -147,7 +151,7 @@ func (d *deployment) reconcile() {
 	}
 	d.remixer = pool.Remixer{}
 	for d.ready > want && len(d.idle) > 0 {
-		d.idle[0].retire("no longer needed")
+		d.idle[0].retire(d.share.WhyEnd(d.ready))
 	}
 	if d.source.snapshot == nil {
 		return
@@ -158,7 +162,7 @@ func (d *deployment) reconcile() {
 		}
 		return
 	}
-	for d.ready+d.starting < want && len(d.instances) < d.allowed() && d.freeRoom > 0 {
+	for d.ready+d.starting < want && len(d.instances) < d.allowed() && d.room.For(d.share) > 0 {
 		d.fork()
 	}
 }
@@ -235,7 +239,7 @@ func (d *deployment) recheck() {
 
 // release finds work for an instance's free lanes.
 func (d *deployment) release(in *instance) {
-	for in.retiredFor == "" && in.busy < d.fn.Lanes() && len(d.queue) > 0 && d.ready <= d.purse.Usable() {
+	for in.retiredFor == "" && in.busy < d.fn.Lanes() && len(d.queue) > 0 && d.ready <= d.share.Limit(d.purse.Usable()) {
 		in.begin(d.dequeue())
 	}
 	switch {

@@ -24,7 +24,7 @@ func (d *deployment) tendSpare() {
 	if d.spare != nil && d.spare.image != img {
 		d.dropSpare()
 	}
-	if d.spare == nil && img != nil && d.spares < d.freeRoom {
+	if d.spare == nil && img != nil && d.spares < d.room.Free {
 		d.spare = &spare{img, d.now, d.now + d.cloneTime() - d.fn.costs.Wake}
 		d.spares++
 		d.admitInstance(d.fn)
@@ -45,7 +45,7 @@ func (d *deployment) wakeSpare(img *image) (wait, saved time.Duration) {
 	s := d.spare
 	d.lastFork = d.now
 	d.dropSpare()
-	for i := 0; d.spares > max(d.freeRoom, 0); i++ {
+	for i := 0; d.spares > max(d.room.Free, 0); i++ {
 		d.deployments[i].dropSpare()
 	}
 	if s == nil || s.image != img {

@@ -133,6 +133,7 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	c.divideStaged()
 	c.planCapacity()
 	c.planOverflow()
+	c.planClaims()
 	c.planSpill()
 	c.planImports(hold)
 	c.planStandbyImports()

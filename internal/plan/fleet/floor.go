@@ -63,6 +63,7 @@ func (c *census) divideFloor(hold plan.Hold) {
 		func(s *counted) (int, int) { return min(usable(s), s.Spendable) * btoi(overdue), s.Room },
 		func(s *counted) (int, int) { return s.Spendable * btoi(overdue), s.Room },
 		func(s *counted) (int, int) { return usable(s) * btoi(stuck), s.Room },
+		func(s *counted) (int, int) { return s.Room - s.Contested, s.Room - s.Contested },
 		func(s *counted) (int, int) { return s.Room, s.Room },
 	}
 	claims := make([]share.Claim, len(sites))

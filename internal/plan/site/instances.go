@@ -76,12 +76,12 @@ func (s *survey) assignInstances() {
 	if s.policy.Automatic() {
 		if s.startsSlowly() {
 			raise(s.want, (*surveyed).lasting)
-			raise(s.want, func(n *surveyed) int { return min(n.Live, n.Limit) })
+			raise(s.want, func(n *surveyed) int { return min(n.Live, n.limit()) })
 		}
 		want := min(s.want, s.coresAllow((*surveyed).runs)+s.total(func(n *surveyed) int { return n.Ending }))
-		raise(want, func(n *surveyed) int { return min(n.Limit, n.mostInstances()) * btoi(n.fast()) })
-		raise(want, func(n *surveyed) int { return min(n.Limit, n.mostInstances()+1) * btoi(n.fast()) })
-		raise(want, func(n *surveyed) int { return min(n.Limit, n.mostInstances()+1) * btoi(n.Serving) })
+		raise(want, func(n *surveyed) int { return min(n.limit(), n.mostInstances()) * btoi(n.fast()) })
+		raise(want, func(n *surveyed) int { return min(n.limit(), n.mostInstances()+1) * btoi(n.fast()) })
+		raise(want, func(n *surveyed) int { return min(n.limit(), n.mostInstances()+1) * btoi(n.Serving) })
 	}
 	floor := s.plan.Outlook.Floor
 	if s.pins != nil {
@@ -94,7 +94,7 @@ func (s *survey) assignInstances() {
 	if s.onlyPinned() {
 		return
 	}
-	raise(floor, func(n *surveyed) int { return min(n.Live, n.Limit) })
+	raise(floor, func(n *surveyed) int { return min(n.Live, n.limit()) })
 	// The site may have rights enough, but on other nodes, and no ledger to move them.
 	if s.total(func(n *surveyed) int { return n.Live }) >= s.plan.Outlook.Floor {
 		s.floorMetAt = s.Now

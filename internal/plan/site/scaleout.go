@@ -78,7 +78,9 @@ func (s *survey) obstacle(wanted int) string {
 	if rights := s.total(func(n *surveyed) int { return n.Rights }); rights < wanted {
 		return fmt.Sprintf("the function's quota is %d, and the site has %d of those rights", s.fn.Quota, rights)
 	}
-	if room := s.total(func(n *surveyed) int { return n.room }); room < wanted {
+	if room := s.total(func(n *surveyed) int { return n.room }); room < wanted && s.crowdedOut() {
+		return fmt.Sprintf("the site's reachable nodes have room for only %d beside other functions; see `priority`", room)
+	} else if room < wanted {
 		return fmt.Sprintf("the site's reachable nodes have room for only %d", room)
 	}
 	for _, n := range s.members {

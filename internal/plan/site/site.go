@@ -4,6 +4,7 @@
 package site
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -98,7 +99,11 @@ func (p *Planner) Step(in Input) Output {
 	surveys := make([]*survey, len(in.Functions))
 	for i, fn := range in.Functions {
 		surveys[i] = st.survey(fn)
-		surveys[i].decide(out.Orders)
+	}
+	byPriority := slices.SortedStableFunc(slices.Values(surveys), func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
+	st.divideRoom(byPriority)
+	for _, s := range byPriority {
+		s.decide(out.Orders)
 	}
 	st.planStandby(surveys, out.Orders)
 	for _, s := range surveys {

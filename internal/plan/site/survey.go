@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/quota"
@@ -44,6 +45,7 @@ type function struct {
 
 	standby standbyState
 	visits  plan.Visits
+	claims  claimState
 
 	scaleOut   *plan.ScaleOut
 	openedAt   time.Duration
@@ -79,6 +81,10 @@ type survey struct {
 	own             float64       // see plan.SiteSummary
 	want            int           // instances that the demand calls for
 	prepare         int           // instances to have images and rights for
+
+	claim       allot.Claim
+	unbounded   int // want, were it not for other functions
+	furtherRoom int // that it could take from them, beyond its members' room
 }
 
 type surveyed struct {
@@ -96,6 +102,9 @@ type surveyed struct {
 	give    map[string]int
 	recall  bool
 	retain  int
+
+	vacant    int // of room, what it need take from no other function
+	allotment allot.Allotment
 
 	cores        float64 // that the function can have there; 0 if unknown
 	runnable     float64 // instances that its room and those cores allow
@@ -153,6 +162,7 @@ func (p *step) survey(fn *plan.Function) *survey {
 		if n.room = state.roomFor(now, r); r.Ceiling != nil {
 			n.room = min(n.room, *r.Ceiling)
 		}
+		n.vacant = n.room
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
 		service.Add(r.Ready, r.Service)
 		s.claimed, s.open = s.claimed+r.Claimed, s.open+r.Open
@@ -206,12 +216,16 @@ func (s *survey) notePending(n *surveyed) {
 	n.pending = o.fetch
 }
 
-// decide adds the function's order to those of each live node.
-func (s *survey) decide(orders [][]plan.Order) {
+// measure works out what the function needs.
+func (s *survey) measure() {
 	s.checkPredictions()
 	s.describeJob()
 	s.weighCores()
 	s.size()
+}
+
+// decide adds the function's order to those of each live node.
+func (s *survey) decide(orders [][]plan.Order) {
 	s.spreadImage()
 	s.assignInstances()
 	s.assignKeeps()
@@ -226,7 +240,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 		}
 		orders[n.index] = append(orders[n.index], plan.Order{
 			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
-			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(),
+			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(), Allotment: n.allotment,
 		})
 	}
 }
@@ -238,6 +252,7 @@ func (s *survey) summary() plan.SiteSummary {
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
 	}
+	sum.Room, sum.Contested = s.furtherRoom, s.furtherRoom
 	if s.timed {
 		sum.Service, sum.CalmService = s.service, s.calmService
 	}
@@ -250,6 +265,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
 		sum.Leaving += n.Leaving
+		sum.Contested += max(0, n.room-max(n.vacant, n.allotment.Room))
 		sum.Starting += n.starting()
 		sum.Departing += max(0, min(n.Live, n.Rights)-n.room)
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)

@@ -109,6 +109,9 @@ const (
 // carries a rise until it has been noticed and more have started. journal/decisions/slow-starts.md has the evidence.
 const SlowStartFill = 0.7
 
+// HeadroomPatience stands in for the start time of quicker functions, in how long a higher priority keeps room from them.
+const HeadroomPatience = 250 * time.Millisecond
+
 // Instances and cores. journal/decisions/cores.md has the evidence.
 const (
 	// CoresLinger outlasts a wave of starts, which fills the cores only for a moment.

@@ -348,7 +348,7 @@ func (p *Pool) end(in *instance, startErr error) {
 	}
 	p.retire(in, "its process died")
 	p.instances = slices.DeleteFunc(p.instances, func(other *instance) bool { return other == in })
-	p.node.Room.giveBack()
+	p.giveRoomBack()
 	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.retired})
 	p.reconcile()
 	p.node.Changed()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
@@ -157,14 +158,13 @@ func (p *Pool) limitStreams(in *instance) {
 	})
 }
 
-const notNeeded = "no longer needed"
-
-func byStreams(a, b *instance) int { return cmp.Compare(a.streams.Open(), b.streams.Open()) }
+// byStreams puts first the instance that would end soonest.
+func byStreams(a, b *instance) int { return cmp.Or(a.streams.Open()-b.streams.Open(), a.busy-b.busy) }
 
 // recall puts an instance back in service that was not needed, and is still waiting for its streams. It reports whether there was one.
 func (p *Pool) recall() bool {
 	at := slices.IndexFunc(p.instances, func(in *instance) bool {
-		return in.retired == notNeeded && in.streams.cutOff != nil && !in.stopped && in.withdrawn == "" &&
+		return in.retired == allot.NotNeeded && in.streams.cutOff != nil && !in.stopped && in.withdrawn == "" &&
 			in.snapshot == p.source.Snapshot && !poll.Closed(in.process.Retiring()) && !poll.Closed(in.process.Gone())
 	})
 	if at < 0 || !p.instances[at].streams.cutOff.Stop() {

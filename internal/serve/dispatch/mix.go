@@ -86,7 +86,7 @@ func (p *Pool) reconcileMix(want int) {
 	if p.wasAlone = alone; p.source != nil && p.ctx.Err() == nil {
 		p.changeMix(want)
 	}
-	for p.queue.Len() > 0 && p.ready <= p.purse.Usable() {
+	for p.queue.Len() > 0 && p.mayKeepAll() {
 		in := p.takeIdle()
 		if in == nil {
 			break
@@ -117,16 +117,16 @@ func (p *Pool) changeMix(want int) {
 	}
 	change := p.remixer.Next(now.Sub(p.born), mix, p.state(), want)
 	p.retireSome(-change.Outdated, "another revision took its traffic", func(in *instance) bool { return !isMain(in) && !p.isCanary(in) })
-	p.retireSome(-change.Main, notNeeded, isMain)
-	p.retireSome(-change.Canary, notNeeded, p.isCanary)
+	p.retireSome(-change.Main, p.room.WhyEnd(p.ready), isMain)
+	p.retireSome(-change.Canary, p.room.WhyEnd(p.ready), p.isCanary)
 	if change.Main > 0 && p.source.Load != nil {
 		p.load()
 		return
 	}
-	for ; change.Main > 0 && p.node.Room.take(); change.Main-- {
+	for ; change.Main > 0 && p.takeRoom(); change.Main-- {
 		p.fork(*p.source)
 	}
-	for ; change.Canary > 0 && p.node.Room.take(); change.Canary-- {
+	for ; change.Canary > 0 && p.takeRoom(); change.Canary-- {
 		p.fork(*p.canary)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
@@ -43,30 +44,6 @@ type Node struct {
 	spares    spareSet
 	readAhead atomic.Int64 // bytes of answers; see nodeAheadBytes
 }
-
-// Room counts the instances that a node can still take.
-type Room struct{ free atomic.Int64 }
-
-// NewRoom returns room for that many instances.
-func NewRoom(instances int) *Room {
-	r := &Room{}
-	r.free.Store(int64(instances))
-	return r
-}
-
-// Free is the room that is left.
-func (r *Room) Free() int { return int(r.free.Load()) }
-
-func (r *Room) take() bool {
-	for free := r.free.Load(); free > 0; free = r.free.Load() {
-		if r.free.CompareAndSwap(free, free-1) {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Room) giveBack() { r.free.Add(1) }
 
 // A Source is a published snapshot that the node can fork from.
 type Source struct {
@@ -108,6 +85,7 @@ type Pool struct {
 	sizer     pool.Sizer
 	shares    fair.Shares
 	purse     quota.Purse
+	room      allot.Share
 	source    *Source
 	canary    *Source     // the second revision of a split, if it has a share and is whole here
 	turns     pool.Turns  // between the two
@@ -193,6 +171,7 @@ func (p *Pool) Dismiss(why string) {
 func (p *Pool) retireAll(why string) {
 	defer p.tendSpare()
 	p.setEarly(false)
+	p.setAllotment(allot.Allotment{})
 	for _, in := range p.instances {
 		if in.Ready {
 			p.retire(in, why)
@@ -337,9 +316,9 @@ func (p *Pool) allowed() int {
 		return 0
 	}
 	if time.Now().Before(p.forkAt) {
-		return min(p.purse.Usable(), len(p.instances))
+		return min(p.purse.Usable(), p.room.Limit(len(p.instances)))
 	}
-	room := len(p.instances) + p.node.Room.Free()
+	room := p.mostRoom()
 	if p.ceiling != nil {
 		room = min(room, *p.ceiling)
 	}
@@ -384,7 +363,7 @@ func (p *Pool) reconcile() {
 	p.remixer = pool.Remixer{}
 	p.noteMain()
 	for p.ready > want && len(p.idle) > 0 {
-		p.retire(slices.MinFunc(p.idle, byStreams), notNeeded)
+		p.retire(slices.MinFunc(p.idle, byStreams), p.room.WhyEnd(p.ready))
 	}
 	if p.source == nil || p.ctx.Err() != nil {
 		return
@@ -396,7 +375,7 @@ func (p *Pool) reconcile() {
 		p.load()
 		return
 	}
-	for p.ready+p.starting < want && len(p.instances) < p.allowed() && p.node.Room.take() {
+	for p.ready+p.starting < want && len(p.instances) < p.allowed() && p.takeRoom() {
 		p.fork(*p.source)
 	}
 }

@@ -335,7 +335,7 @@ func (p *Pool) release(in *instance) {
 // offer finds work for an instance's free lanes, with mu held.
 func (p *Pool) offer(in *instance) {
 	if in.retired == "" {
-		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split(); in.busy++ {
+		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split(); in.busy++ {
 			p.grant(in)
 		}
 		if in.busy == in.lanes && p.mayLineUp(in) {
@@ -357,5 +357,5 @@ func (p *Pool) offer(in *instance) {
 func (p *Pool) mayLineUp(in *instance) bool {
 	_, able := in.process.(runtime.Pipeliner)
 	return able && !in.slow && in.overdue == 0 && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
-		p.ready <= p.purse.Usable() && !p.mixed()
+		p.mayKeepAll() && !p.mixed()
 }

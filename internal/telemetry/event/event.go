@@ -11,6 +11,8 @@ const (
 	Serving Kind = "serving" // the planner has heard that the node has it all; Took counts from Placed, beside Predicted
 	Refused Kind = "refused" // a node or a parent turned a decision down; see Reason
 
+	Allotted Kind = "allotted" // a site is short of room: the function needs Wanted and gets Ready; Reason lists the claims
+
 	FetchStarted Kind = "fetch-started" // Mode, Parent
 	Connected    Kind = "connected"     // a copy's first parent accepted it: Parent
 	FirstByte    Kind = "first-byte"    // its first chunk came: Parent

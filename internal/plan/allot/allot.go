@@ -1,0 +1,303 @@
+// Package allot divides a site's room and memory between its functions. Minimums come first, then each priority in
+// turn, and equals rise together. It starts from the instances that run, so nothing moves unless some function is short.
+// journal/decisions/priority.md has the evidence.
+package allot
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// A Claim is one function's in one site. Its counts are of instances.
+type Claim struct {
+	Priority int
+	Min      int // comes before every priority
+	Held     int // only a higher priority takes from these
+	Urgent   int // requests need these now, so a lower priority makes way where the image is, though other nodes have room
+	Need     int // what it may take from equals too, as far as its fair share
+	Want     int // Need, with headroom that is kept from lower priorities
+
+	// A function that runs nowhere may take the site's last instance of an equal that also runs elsewhere.
+	RunsNowhere, RunsElsewhere bool
+
+	Places []Place // for each node
+
+	total int
+}
+
+// A Place is a function's part of one node.
+type Place struct {
+	Allotted int // begins as the instances that it has there
+
+	Lasting   int // of those, the ones that are ready and have not been told to end
+	Min, Held int // of those, the ones that make up the claim's
+	Named     int // that a scale request puts here
+	Usable    int // the most that it has the image and the rights for
+	Most      int // the most that it could run if it had the node to itself
+
+	InstanceBytes int64
+	ImageBytes    int64 // that the first instance takes as well, and the last frees
+}
+
+// bytes is the memory that so many instances take.
+func (p *Place) bytes(instances int) int64 {
+	return int64(instances)*p.InstanceBytes + int64(min(instances, 1))*p.ImageBytes
+}
+
+// Total is what has been allotted, on nodes that may go on running the function.
+func (c *Claim) Total() int { return c.total }
+
+// Free is what no function has of a node.
+type Free struct {
+	Room  int
+	Bytes int64
+}
+
+// fits is how many more instances a place could have.
+func (f Free) fits(p *Place) int {
+	bytes := f.Bytes
+	if p.Allotted == 0 {
+		bytes -= p.ImageBytes
+	}
+	if bytes < 0 {
+		return 0
+	}
+	more := min(f.Room, p.Most-p.Allotted)
+	if p.InstanceBytes > 0 {
+		more = int(min(int64(more), bytes/p.InstanceBytes))
+	}
+	return max(0, more)
+}
+
+// A Site is the state of one division.
+type Site struct {
+	Free    []Free     // for each node
+	holders [][]*Claim // for each node, those that have had a part of it
+}
+
+// Divide changes each claim's Allotted, and leaves the rest in free.
+func Divide(free []Free, claims []*Claim) *Site {
+	s := &Site{Free: free, holders: make([][]*Claim, len(free))}
+	claims = slices.SortedStableFunc(slices.Values(claims), func(a, b *Claim) int { return cmp.Compare(b.Priority, a.Priority) })
+	for _, c := range claims {
+		c.total = 0
+		for node, p := range c.Places {
+			c.total += min(p.Allotted, p.Most)
+			if p.Allotted > 0 {
+				s.holders[node] = append(s.holders[node], c)
+			}
+		}
+	}
+	for _, equals := range byPriority(claims) {
+		s.raise(equals, func(c *Claim) int { return c.Min })
+	}
+	for _, equals := range byPriority(claims) {
+		for _, c := range equals {
+			s.placeNamed(c)
+		}
+		s.raise(equals, func(c *Claim) int { return c.Need })
+		s.raise(equals, func(c *Claim) int { return c.Want })
+	}
+	return s
+}
+
+func byPriority(sorted []*Claim) (groups [][]*Claim) {
+	first := 0
+	for i, c := range sorted {
+		if i+1 == len(sorted) || sorted[i+1].Priority != c.Priority {
+			groups, first = append(groups, sorted[first:i+1]), i+1
+		}
+	}
+	return groups
+}
+
+// raise gives one more instance to whichever claim has fewest, until each has its goal or can get no more.
+func (s *Site) raise(claims []*Claim, goal func(*Claim) int) {
+	short := slices.DeleteFunc(slices.Clone(claims), func(c *Claim) bool { return c.total >= goal(c) })
+	for len(short) > 0 {
+		c := slices.MinFunc(short, func(a, b *Claim) int { return cmp.Compare(a.total, b.total) })
+		if !s.grow(c) || c.total >= goal(c) {
+			short = slices.DeleteFunc(short, func(other *Claim) bool { return other == c })
+		}
+	}
+}
+
+func (s *Site) placeNamed(c *Claim) {
+	for node := range c.Places {
+		for p := &c.Places[node]; p.Allotted < p.Named; {
+			if !s.take(bid{Claim: c, nth: c.total + 1}, func(n int) bool { return n == node }) {
+				break
+			}
+		}
+	}
+}
+
+// grow finds one more instance's room, in the way that serves soonest without ending more than it must.
+func (s *Site) grow(c *Claim) bool {
+	b := bid{Claim: c, nth: c.total + 1, headroom: c.total >= max(c.Need, c.Min)}
+	usable := func(node int) bool { return c.Places[node].Allotted < c.Places[node].Usable }
+	anywhere := func(int) bool { return true }
+	if s.takeFree(c, usable) {
+		return true
+	}
+	if b.nth <= c.Urgent && s.take(bid{Claim: c, nth: b.nth, onlyLower: true}, usable) {
+		return true
+	}
+	if s.takeFree(c, anywhere) || s.take(b, usable) {
+		return true
+	}
+	// Instances run on until the image and the rights have come to their node, unless those cannot come for want of memory.
+	for node, free := range s.Free {
+		free.Room = 1
+		if _, ok := s.victims(b, node); ok && free.fits(&c.Places[node]) > 0 {
+			return false
+		}
+	}
+	return s.take(b, anywhere)
+}
+
+// takeFree spreads the claim evenly, as the site spreads its instances.
+func (s *Site) takeFree(c *Claim, qualifies func(node int) bool) bool {
+	best := -1
+	for node, free := range s.Free {
+		if !qualifies(node) || free.fits(&c.Places[node]) == 0 {
+			continue
+		}
+		if best < 0 || cmp.Or(c.Places[node].Allotted-c.Places[best].Allotted, s.Free[best].Room-free.Room) < 0 {
+			best = node
+		}
+	}
+	if best >= 0 {
+		s.add(c, best, 1)
+	}
+	return best >= 0
+}
+
+// take chooses the node where the instances that must end matter least.
+func (s *Site) take(b bid, qualifies func(node int) bool) bool {
+	best := -1
+	var ended []victim
+	for node := range s.Free {
+		if !qualifies(node) {
+			continue
+		}
+		if victims, ok := s.victims(b, node); ok && (best < 0 || compareHarm(victims, ended) < 0) {
+			best, ended = node, victims
+		}
+	}
+	if best < 0 {
+		return false
+	}
+	for _, v := range ended {
+		s.add(v.Claim, best, -1)
+	}
+	s.add(b.Claim, best, 1)
+	return true
+}
+
+func (s *Site) add(c *Claim, node, instances int) {
+	p, free := &c.Places[node], &s.Free[node]
+	after := p.Allotted + instances
+	free.Room, free.Bytes = free.Room-instances, free.Bytes+p.bytes(p.Allotted)-p.bytes(after)
+	c.total, p.Allotted = c.total+min(after, p.Most)-min(p.Allotted, p.Most), after
+	if !slices.Contains(s.holders[node], c) {
+		s.holders[node] = append(s.holders[node], c)
+	}
+}
+
+// A bid is a claim's for its nth instance.
+type bid struct {
+	*Claim
+	nth       int
+	headroom  bool
+	onlyLower bool
+}
+
+// leaves returns the instances that the bid cannot take from another claim, in the site and of those on one node.
+func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
+	p := &other.Places[node]
+	held, heldHere := max(other.Min, other.Held), max(p.Min, p.Held)
+	switch {
+	case other.Priority < b.Priority && b.headroom:
+		return max(held, min(other.Need, 1)), heldHere
+	case other.Priority < b.Priority:
+		return other.Min, p.Min
+	case other == b.Claim || b.headroom || b.onlyLower:
+	case b.nth <= b.Min:
+		return held, heldHere
+	case other.Priority > b.Priority:
+	case b.nth == 1 && b.RunsNowhere && other.RunsElsewhere:
+		return held, heldHere
+	default: // the other is left with no fewer than the bidder, so it cannot take the room back
+		return max(held, min(other.Need, b.nth)), heldHere
+	}
+	return math.MaxInt, math.MaxInt
+}
+
+// A victim is one instance that would end.
+type victim struct {
+	*Claim
+	inSite, onNode int  // its function's, with itself
+	lasting        bool // false if it has not started, or is ending anyway
+}
+
+// compareVictims puts first those that are not serving. So the next division chooses the same ones, however slowly they end.
+func compareVictims(a, b victim) int {
+	return cmp.Or(
+		btoi(a.lasting)-btoi(b.lasting),
+		btoi(a.inSite <= a.Need)-btoi(b.inSite <= b.Need),
+		cmp.Compare(a.Priority, b.Priority),
+		b.inSite-a.inSite,
+		b.onNode-a.onNode,
+	)
+}
+
+func compareHarm(a, b []victim) int {
+	if len(a) == 0 || len(b) == 0 {
+		return len(a) - len(b)
+	}
+	return cmp.Or(compareVictims(a[len(a)-1], b[len(b)-1]), len(a)-len(b))
+}
+
+// victims returns the instances that must end for the bid to fit on a node, the least missed first.
+func (s *Site) victims(b bid, node int) (victims []victim, ok bool) {
+	place := &b.Places[node]
+	if place.Allotted >= place.Most {
+		return nil, false
+	}
+	for free := s.Free[node]; free.fits(place) == 0; {
+		next := s.nextVictim(b, node, victims)
+		if next.Claim == nil {
+			return nil, false
+		}
+		p := &next.Places[node]
+		free.Room, free.Bytes = free.Room+1, free.Bytes+p.bytes(next.onNode)-p.bytes(next.onNode-1)
+		victims = append(victims, next)
+	}
+	return victims, true
+}
+
+func (s *Site) nextVictim(b bid, node int, chosen []victim) (next victim) {
+	for _, other := range s.holders[node] {
+		v := victim{Claim: other, inSite: other.total, onNode: other.Places[node].Allotted}
+		for _, earlier := range chosen {
+			if earlier.Claim == other {
+				v.inSite, v.onNode = v.inSite-1, v.onNode-1
+			}
+		}
+		v.lasting = v.onNode <= other.Places[node].Lasting
+		inSite, onNode := b.leaves(other, node)
+		if v.inSite > inSite && v.onNode > onNode && (next.Claim == nil || compareVictims(v, next) < 0) {
+			next = v
+		}
+	}
+	return next
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

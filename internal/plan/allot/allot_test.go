@@ -1,0 +1,195 @@
+package allot
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// claim has the image and the rights on every node, and runs so many instances on each.
+func claim(priority, need int, running ...int) *Claim {
+	c := &Claim{Priority: priority, Urgent: need, Need: need, Want: need}
+	for _, count := range running {
+		c.Places = append(c.Places, Place{Allotted: count, Lasting: count, Usable: 100, Most: 100})
+	}
+	return c
+}
+
+func (c *Claim) with(change func(*Claim)) *Claim {
+	change(c)
+	return c
+}
+
+func (c *Claim) allotted() (counts []int) {
+	for _, p := range c.Places {
+		counts = append(counts, p.Allotted)
+	}
+	return counts
+}
+
+func TestDivide(t *testing.T) {
+	full := func() []Free { return make([]Free, 2) }
+	onlyFirst := func(c *Claim) { c.Places[1].Usable = 0 }
+	sized := func(instance, image int64) func(*Claim) {
+		return func(c *Claim) { c.Places[0].InstanceBytes, c.Places[0].ImageBytes = instance, image }
+	}
+	for _, test := range []struct {
+		name         string
+		free         []Free
+		a, b         *Claim
+		wantA, wantB []int
+	}{
+		{"a higher priority takes what it needs", full(), claim(0, 8, 4, 4), claim(1, 6, 0, 0), []int{1, 1}, []int{3, 3}},
+		{"a lower one takes nothing", full(), claim(1, 1, 4, 4), claim(0, 6, 0, 0), []int{4, 4}, []int{0, 0}},
+		{"equals halve it", full(), claim(0, 8, 4, 4), claim(0, 6, 0, 0), []int{2, 2}, []int{2, 2}},
+		{"an equal gives all that it does not need", full(), claim(0, 2, 4, 4), claim(0, 8, 0, 0), []int{1, 1}, []int{3, 3}},
+		{"an odd instance stays", full(), claim(0, 8, 2, 1), claim(0, 8, 1, 1), []int{2, 1}, []int{1, 1}},
+		{"free room goes first", []Free{{}, {Room: 2}}, claim(0, 4, 4, 0), claim(1, 2, 0, 0), []int{4, 0}, []int{0, 2}},
+		{
+			"a minimum stays where it is ready", full(),
+			claim(0, 8, 4, 4).with(func(c *Claim) { c.Min, c.Places[0].Min = 3, 3 }), claim(1, 8, 0, 0), []int{3, 0}, []int{1, 4},
+		},
+		{
+			"a lost minimum is made up from a higher priority", full(),
+			claim(0, 8, 0, 0).with(func(c *Claim) { c.Min = 2 }), claim(1, 8, 4, 4), []int{1, 1}, []int{3, 3},
+		},
+		{
+			"a hold stands against an equal", full(),
+			claim(0, 8, 4, 4).with(func(c *Claim) { c.Held = 6 }), claim(0, 8, 0, 0), []int{3, 3}, []int{1, 1},
+		},
+		{
+			"and gives way to a higher priority", full(),
+			claim(0, 8, 4, 4).with(func(c *Claim) { c.Held = 6 }), claim(1, 8, 0, 0), []int{0, 0}, []int{4, 4},
+		},
+		{
+			"headroom leaves a last instance", full(),
+			claim(0, 8, 1, 1), claim(1, 6, 3, 3).with(func(c *Claim) { c.Want = 8 }), []int{0, 1}, []int{4, 3},
+		},
+		{
+			"requests do not wait for a copy to a free node", []Free{{}, {Room: 4}},
+			claim(0, 4, 4, 0), claim(1, 2, 0, 0).with(onlyFirst), []int{2, 2}, []int{2, 0},
+		},
+		{"but an equal's do", []Free{{}, {Room: 4}}, claim(0, 4, 4, 0), claim(0, 2, 0, 0).with(onlyFirst), []int{4, 0}, []int{0, 2}},
+		{"nothing ends where the image has yet to go", full(), claim(0, 8, 4, 4), claim(1, 8, 0, 0).with(onlyFirst), []int{0, 4}, []int{4, 0}},
+		{
+			"a named node is cleared", []Free{{}, {Room: 4}},
+			claim(0, 2, 4, 0), claim(1, 0, 0, 0).with(func(c *Claim) { c.Places[0].Named = 2 }), []int{2, 0}, []int{2, 0},
+		},
+		{
+			"a function that runs nowhere gets one instance", full(),
+			claim(0, 4, 1, 0).with(func(c *Claim) { c.RunsElsewhere = true }), claim(0, 4, 0, 0).with(func(c *Claim) { c.RunsNowhere = true }),
+			[]int{0, 0}, []int{1, 0},
+		},
+		{
+			"as many end as its memory takes", []Free{{Room: 8, Bytes: 50}},
+			claim(0, 8, 8).with(sized(100, 1000)), claim(1, 1, 0).with(sized(150, 200)), []int{5}, []int{1},
+		},
+		{
+			"the last one frees its image", []Free{{Room: 8}},
+			claim(0, 2, 2).with(sized(10, 1000)), claim(1, 1, 0).with(sized(10, 900)).with(func(c *Claim) { c.Places[0].Usable = 0 }),
+			[]int{0}, []int{1},
+		},
+		{
+			"none ends if that would not be enough", []Free{{Room: 8}},
+			claim(0, 2, 2).with(sized(10, 100)), claim(1, 1, 0).with(sized(10, 900)), []int{2}, []int{0},
+		},
+	} {
+		Divide(test.free, []*Claim{test.a, test.b})
+		if a, b := test.a.allotted(), test.b.allotted(); !slices.Equal(a, test.wantA) || !slices.Equal(b, test.wantB) {
+			t.Errorf("%s: they get %v and %v, and not %v and %v", test.name, a, b, test.wantA, test.wantB)
+		}
+	}
+}
+
+func TestInstancesThatAreSlowToEndCostNoOthers(t *testing.T) {
+	low := claim(0, 8, 2, 6).with(func(c *Claim) { c.Places[0].Lasting = 0 })
+	Divide(make([]Free, 2), []*Claim{low, claim(1, 2, 0, 0)})
+	if got := low.allotted(); !slices.Equal(got, []int{0, 6}) {
+		t.Errorf("with the first node's two already ending, the lower priority keeps %v", got)
+	}
+}
+
+func TestReachIsWhatADivisionWouldGive(t *testing.T) {
+	for priority, want := range []int{1, 5, 11} {
+		other, c := claim(1, 10, 6, 4), claim(priority, 0, 0, 0)
+		if _, got := Divide([]Free{{}, {Room: 1}}, []*Claim{other}).Reach(c, 100); got != want {
+			t.Errorf("priority %d can reach %d beside priority 1, and not %d", priority, got, want)
+		}
+	}
+}
+
+func randomSite(random *rand.Rand, nodes, functions, room int) (free []Free, claims []*Claim) {
+	for range functions {
+		c := claim(random.IntN(3), random.IntN(3*nodes*room/functions+1), make([]int, nodes)...)
+		c.Min, c.Want = min(c.Need, random.IntN(3)), c.Need+random.IntN(2)
+		instance, image := random.Int64N(100), random.Int64N(200)
+		for i := range c.Places {
+			c.Places[i].Usable, c.Places[i].InstanceBytes, c.Places[i].ImageBytes = random.IntN(2*room), instance, image
+		}
+		claims = append(claims, c)
+	}
+	for node := range nodes {
+		left := Free{Room: room, Bytes: int64(room) * 120}
+		for range room {
+			if p := &claims[random.IntN(functions)].Places[node]; left.fits(p) > 0 {
+				left = Free{left.Room - 1, left.Bytes + p.bytes(p.Allotted) - p.bytes(p.Allotted+1)}
+				p.Allotted, p.Lasting = p.Allotted+1, p.Lasting+1
+			}
+		}
+		free = append(free, left)
+	}
+	return free, claims
+}
+
+func TestDivisionsKeepWithinNodesAndMinimumsAndComeToRest(t *testing.T) {
+	const mostRounds = 6
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		free, claims := randomSite(random, 1+random.IntN(5), 2+random.IntN(5), 1+random.IntN(8))
+		for round, moved := 0, true; moved; round++ {
+			if round > mostRounds {
+				t.Fatalf("seed %d: room still changes hands after %d rounds", seed, round)
+			}
+			Divide(free, claims)
+			if slices.ContainsFunc(free, func(f Free) bool { return f.Room < 0 || f.Bytes < 0 }) {
+				t.Fatalf("seed %d: the nodes are left with %v", seed, free)
+			}
+			moved = false
+			for _, c := range claims {
+				before := 0
+				for i := range c.Places {
+					p := &c.Places[i]
+					before, moved, p.Lasting = before+p.Lasting, moved || p.Lasting != p.Allotted, p.Allotted
+				}
+				if c.Total() < min(before, c.Min) {
+					t.Fatalf("seed %d: a function with a minimum of %d went from %d to %d", seed, c.Min, before, c.Total())
+				}
+			}
+		}
+	}
+}
+
+func TestRoomIsKeptForItsAllotmentAndNeverPassed(t *testing.T) {
+	room := Room{Free: 4}
+	var low, high Share
+	set := func(s *Share, next Share) { room, *s = room.After(*s, next), next }
+	set(&low, low.Plus(4))
+	set(&high, Share{Allotment: Allotment{Room: 2}})
+	for _, want := range [][2]int{{4, 0}, {3, 1}, {2, 2}, {2, 3}} {
+		if got := [2]int{room.Most(low), room.Most(high)}; got != want {
+			t.Errorf("while the first runs %d they may have %v, and not %v", low.Instances, got, want)
+		}
+		set(&low, low.Plus(-1))
+	}
+}
+
+// BenchmarkDivide is a full site of 20 nodes at rest, with 16 functions that want half as much again.
+func BenchmarkDivide(b *testing.B) {
+	free, claims := randomSite(rand.New(rand.NewPCG(1, 0)), 20, 16, 16)
+	for b.Loop() {
+		site := Divide(free, claims)
+		for _, c := range claims {
+			site.Reach(c, 2*c.Need)
+		}
+	}
+}

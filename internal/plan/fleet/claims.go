@@ -1,0 +1,31 @@
+package fleet
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/share"
+)
+
+// planClaims tells each site what it cannot see of the function's claim to its room: how much of
+// its floor is the minimum, which no priority takes, and the load that other sites will send it.
+func (c *census) planClaims() {
+	for _, s := range c.counted {
+		s.plan.Inflow = max(0, s.load-max(s.Own, s.busy(cmp.Or(s.Lookahead, time.Second), c.calmService)))
+	}
+	if c.fn.Min == 0 {
+		return
+	}
+	claims := make([]share.Claim, len(c.counted))
+	for _, limit := range []func(*counted) int{
+		func(s *counted) int { return min(s.plan.Outlook.Floor, s.Lasting) },
+		func(s *counted) int { return s.plan.Outlook.Floor },
+	} {
+		for i, s := range c.counted {
+			claims[i] = share.Claim{Floor: s.plan.Min, Cap: limit(s)}
+		}
+		for i, part := range share.Divide(min(c.fn.Min, c.fn.Quota), claims) {
+			c.counted[i].plan.Min = part
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package site
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/allot"
+	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/share"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// Each function is first sized as if it had the site to itself. Package allot then divides the room between them all,
+// and what it leaves to each is the room by which that function's images, rights and instances are planned.
+
+// claimState is what a planner remembers of a function's claim.
+type claimState struct {
+	foresight  demand.Foresight
+	need, want demand.Steady
+
+	endTime time.Duration     // that its instances have lately taken to make way
+	ending  map[string]ending // by node
+
+	logged   [2]int // the need and the total of the last event
+	loggedAt time.Duration
+}
+
+// ending is since when a node has had so many instances, which is more than its allotment.
+type ending struct {
+	live  int
+	since time.Duration
+}
+
+// rivals sums up the functions that have or want instances in the site, beyond their minimums.
+type rivals struct {
+	lowest int           // priority
+	end    time.Duration // the longest that one takes to make way
+	start  time.Duration // and to come back
+}
+
+// divideRoom sizes the surveys, which are in order of priority, and sets each one's room and allotment on every node.
+func (p *step) divideRoom(all []*survey) {
+	// A canary's instances are counted with its function's.
+	surveys := slices.DeleteFunc(slices.Clone(all), func(s *survey) bool { return plan.FunctionOf(s.fn.Name) != s.fn.Name })
+	live := make([]int, len(p.Nodes))
+	for _, s := range surveys {
+		for _, n := range s.members {
+			live[n.index] += n.Live
+		}
+	}
+	free := make([]allot.Free, len(p.Nodes))
+	for i, n := range p.Nodes {
+		free[i] = allot.Free{Room: max(0, n.Heat.Room-live[i]), Bytes: n.Heat.FreeMemory}
+		if p.Now-n.HeatAt <= tuning.SiteSlack {
+			free[i].Room = min(free[i].Room, n.Heat.FreeRoom)
+		}
+	}
+	for _, s := range surveys {
+		for _, n := range s.members {
+			if live[n.index] > n.Live {
+				n.room = max(n.room, n.withinCeiling(live[n.index]+free[n.index].Room))
+			}
+		}
+	}
+	for _, s := range all {
+		s.measure()
+	}
+	if len(surveys) > 1 {
+		p.allot(surveys, free)
+	}
+}
+
+// withinCeiling leaves out a ceiling that other functions' memory has set.
+func (n *surveyed) withinCeiling(instances int) int {
+	if n.Ceiling == nil || n.MemoryBound {
+		return instances
+	}
+	return min(instances, *n.Ceiling)
+}
+
+func (p *step) allot(surveys []*survey, free []allot.Free) {
+	var claims []*allot.Claim
+	against := rivalsByPriority(surveys)
+	for _, s := range surveys {
+		s.makeClaim(against[s.fn.Priority])
+		if s.claim.Want > 0 || s.live() > 0 {
+			claims = append(claims, &s.claim)
+		}
+	}
+	site := allot.Divide(slices.Clone(free), claims)
+	awaited := make([]bool, len(free)) // some function has yet to start what it is allotted there
+	for _, s := range surveys {
+		for _, n := range s.members {
+			awaited[n.index] = awaited[n.index] || s.claim.Places[n.index].Allotted > n.Live
+		}
+	}
+	for _, s := range surveys {
+		s.takeAllotment(site, free, awaited)
+		s.timeEndings()
+		s.explainAllotment(surveys)
+	}
+}
+
+func (s *survey) live() int { return s.total(func(n *surveyed) int { return n.Live }) }
+
+// rivalsByPriority returns, for each priority, those that it may take room from.
+func rivalsByPriority(surveys []*survey) map[int]rivals {
+	all, r := map[int]rivals{}, rivals{lowest: math.MaxInt}
+	for _, s := range slices.Backward(surveys) {
+		if s.live() > s.plan.Min || s.want > s.plan.Min {
+			r = rivals{min(r.lowest, s.fn.Priority), max(r.end, s.claims.endTime), max(r.start, s.startTime)}
+		}
+		all[s.fn.Priority] = r
+	}
+	return all
+}
+
+func (s *survey) makeClaim(r rivals) {
+	o := s.plan.Outlook
+	s.claim = allot.Claim{
+		Priority: s.fn.Priority, Min: s.plan.Min, Held: o.Floor, Places: make([]allot.Place, len(s.Nodes)),
+		// The lead gives a function that runs nowhere a floor in a single site, so that no two sites take a last instance for it.
+		RunsNowhere: o.FleetReady == 0 && o.Floor > 0, RunsElsewhere: o.Lasting > 1,
+	}
+	c, minimum := &s.claim, s.divideMinimum()
+	for i, n := range s.members {
+		place := allot.Place{
+			Allotted: n.Live, Lasting: n.lasting(), Min: minimum[i], Held: n.kept(), Named: s.pins[n.Name], Most: n.room,
+			Usable: (n.Rights - n.Leaving) * btoi(n.equipped()), InstanceBytes: n.InstanceBytes,
+		}
+		if n.Copy != plan.Arriving { // or it is paid for
+			place.ImageBytes = s.fn.ImageBytes
+		}
+		if n.Refusal != "" {
+			place.Most = min(place.Most, n.Live)
+		}
+		c.Places[n.index] = place
+	}
+
+	need := s.foreseeNeed(r.end)
+	want := need
+	if r.lowest < c.Priority && r.end > demand.NearFuture {
+		want /= tuning.SlowStartFill
+	} else if r.lowest < c.Priority {
+		want /= tuning.Utilization
+	}
+	if need > 0 {
+		c.Urgent = s.want
+	} else if s.want == 0 { // an idle function's last order stands for long
+		s.claims.need, s.claims.want = demand.Steady{}, demand.Steady{}
+	}
+	// Room is given back no sooner than it is worth another's starting in it, and ending again.
+	patience := r.start + r.end
+	rights := s.total(func(n *surveyed) int { return n.Rights - n.Leaving })
+	c.Min = min(c.Min, rights)
+	c.Need = min(max(o.Floor, c.Urgent, s.claims.need.Update(s.Now, need, patience)), rights)
+	c.Want = min(max(c.Need, s.claims.want.Update(s.Now, want, max(patience, tuning.HeadroomPatience))), rights)
+	if r.lowest >= c.Priority {
+		c.Want = c.Need
+	}
+}
+
+// divideMinimum returns, for each member, the ready instances that make up the site's part of the minimum.
+func (s *survey) divideMinimum() []int {
+	claims := make([]share.Claim, len(s.members))
+	for i, n := range s.members {
+		claims[i].Cap = n.kept()
+	}
+	if s.hold.Instances <= s.fn.Min && s.pins == nil {
+		return share.Divide(share.Everything, claims)
+	}
+	if s.plan.Keep == nil { // the lead cannot tell what other sites have
+		return share.Divide(s.fn.Min, claims)
+	}
+	return share.Divide(s.plan.Min, claims)
+}
+
+// foreseeNeed is the instances that demand will call for by the time that another function's have ended, and its own have started.
+func (s *survey) foreseeNeed(endTime time.Duration) float64 {
+	load := s.entry.Add(s.imported)
+	ahead := 2*tuning.ReactionTime + endTime + s.startTime
+	busy := demand.Busy(s.claims.foresight.Rate(s.Now, load, ahead), s.service, ahead, s.open, s.claimed)
+	busy += max(0, max(s.plan.Inflow, s.plan.Overflow)-s.imported.Once*s.service.Seconds())
+	servedElsewhere := len(s.plan.Spill) > 0 && busy < tuning.ImportThreshold && !slices.ContainsFunc(s.members, (*surveyed).equipped)
+	switch {
+	case !s.policy.Automatic() || servedElsewhere:
+		return 0
+	case s.coresFull:
+		return min(demand.Staff(busy), float64(s.want))
+	}
+	return min(demand.Staff(busy), float64(s.fn.Quota))
+}
+
+// takeAllotment takes what was free before the division too.
+func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bool) {
+	o, prospect := s.plan.Outlook, &s.claim
+	// The lead gives a site no more of a floor than it has room for, so that room must show first.
+	prospect.RunsNowhere = o.FleetReady == 0
+	if short := min(s.fn.Min, s.fn.Quota) - o.Lasting; short > 0 {
+		prospect.Min = max(prospect.Min, s.total((*surveyed).lasting)+short)
+	}
+	forImages, _ := s.withSpare(float64(s.prepare))
+	planned := min(max(int(math.Ceil(forImages)), s.prepare, s.claim.Want, 1), s.fn.Quota)
+	reach, within := site.Reach(prospect, planned)
+	if asked := min(2*o.FleetWanted, s.fn.Quota); asked > within && within >= planned {
+		_, most := site.Reach(prospect, asked)
+		s.furtherRoom = max(0, most-within)
+	}
+	for _, n := range s.members {
+		place, left := s.claim.Places[n.index], site.Free[n.index]
+		memoryAwaited := awaited[n.index] && s.claim.Want > s.claim.Min && left.Bytes < int64(left.Room)*n.InstanceBytes
+		n.allotment = allot.Allotment{Capped: place.Allotted < n.Live || memoryAwaited, MayTake: reach[n.index] > 0 && n.vacant == 0}
+		if s.claim.Want > 0 || n.allotment.Capped {
+			n.allotment.Room = place.Allotted
+		}
+		if unopposed := place.Allotted + left.Room; unopposed < n.Live+free[n.index].Room {
+			n.vacant = min(n.vacant, unopposed)
+		}
+		n.vacant = n.allotment.Limit(n.vacant)
+		n.room = max(n.vacant, reach[n.index])
+		n.runnable = min(n.runnable, float64(n.room))
+	}
+	s.unbounded, s.want = s.want, min(s.want, s.total(func(n *surveyed) int { return n.room }))
+}
+
+// limit is Limit, with the room that other functions' instances are about to leave.
+func (n *surveyed) limit() int {
+	return n.allotment.Limit(max(n.Limit, min(n.allotment.Room, n.room, n.Rights-n.Leaving)))
+}
+
+// timeEndings follows how long the function's instances take to answer their last requests and to end.
+func (s *survey) timeEndings() {
+	state := &s.claims
+	before := state.ending
+	state.ending = nil
+	for _, n := range s.members {
+		e, was := before[n.Name]
+		if was && n.Live < e.live {
+			state.endTime += (s.Now - e.since - state.endTime) / 4
+		}
+		if n.allotment.Limit(n.Live) == n.Live {
+			continue
+		}
+		if !was || n.Live < e.live {
+			e = ending{n.Live, s.Now}
+		}
+		if state.ending == nil {
+			state.ending = map[string]ending{}
+		}
+		state.ending[n.Name], state.endTime = e, min(max(state.endTime, s.Now-e.since), tuning.MaxLookahead)
+	}
+}

@@ -1,0 +1,59 @@
+package site
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/telemetry/event"
+)
+
+const (
+	// explainEvery keeps a ramp's allotments from pushing other events out of the log.
+	explainEvery = time.Second
+	// explainedFunctions is the most that one event lists.
+	explainedFunctions = 8
+)
+
+// crowdedOut says that the function would have more room, if it were not for others.
+func (s *survey) crowdedOut() bool { return s.want < s.unbounded }
+
+// explainAllotment logs how the room is divided, while the function is short of it or it is changing hands.
+func (s *survey) explainAllotment(all []*survey) {
+	c, state := &s.claim, &s.claims
+	most, room, moving := 0, 0, false
+	for _, n := range s.members {
+		place := c.Places[n.index]
+		most, room = most+place.Most, room+n.room
+		moving = moving || place.Allotted < n.Live || place.Allotted > max(n.Live, n.vacant)
+	}
+	now := [2]int{c.Need, c.Total()}
+	if !moving && room >= min(c.Need, most) || now == state.logged || state.loggedAt != 0 && s.Now < state.loggedAt+explainEvery {
+		return
+	}
+	state.logged, state.loggedAt = now, s.Now
+
+	listed := slices.DeleteFunc(slices.Clone(all), func(other *survey) bool { return other == s || other.claim.Total() == 0 })
+	slices.SortStableFunc(listed, func(a, b *survey) int { return cmp.Compare(b.claim.Total(), a.claim.Total()) })
+	var parts []string
+	for _, other := range slices.Insert(listed[:min(len(listed), explainedFunctions-1)], 0, s) {
+		parts = append(parts, other.describeClaim())
+	}
+	s.log(event.Event{
+		Kind: event.Allotted, Function: s.fn.Name, Wanted: c.Need, Ready: c.Total(), Reason: strings.Join(parts, "; "),
+		Why: &event.Why{Planner: s.Self, Need: "site " + s.Site + " is short of room or memory"},
+	})
+}
+
+func (s *survey) describeClaim() string {
+	text := fmt.Sprintf("%s has priority %d, runs %d, needs %d and gets %d", s.fn.Name, s.fn.Priority, s.live(), s.claim.Need, s.claim.Total())
+	if s.plan.Min > 0 {
+		text += fmt.Sprintf(", with a minimum of %d", s.plan.Min)
+	}
+	if s.claim.Held > s.plan.Min {
+		text += fmt.Sprintf(", with a hold of %d", s.claim.Held)
+	}
+	return text
+}

@@ -1,0 +1,62 @@
+package dispatch
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/forktree/forktree/internal/plan/allot"
+)
+
+// Room is the allot.Room that a node's pools share.
+type Room struct {
+	mu    sync.Mutex                 // orders the changes
+	state atomic.Pointer[allot.Room] // every request reads it
+}
+
+// NewRoom returns room for that many instances.
+func NewRoom(instances int) *Room {
+	r := &Room{}
+	r.state.Store(&allot.Room{Free: instances})
+	return r
+}
+
+// Free is the room that no instance has.
+func (r *Room) Free() int { return r.state.Load().Free }
+
+// change replaces a pool's share, unless it adds instances for which the pool has no room.
+func (r *Room) change(share *allot.Share, next allot.Share) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state := r.state.Load()
+	if next.Instances-share.Instances > state.For(*share) {
+		return false
+	}
+	r.state.Store(new(state.After(*share, next)))
+	*share = next
+	return true
+}
+
+// SetAllotment takes the planner's word on the node's room. Instances follow it from the next SetTarget.
+func (p *Pool) SetAllotment(a allot.Allotment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.setAllotment(a)
+}
+
+// The rest need mu.
+
+func (p *Pool) setAllotment(a allot.Allotment) {
+	if a != p.room.Allotment {
+		p.node.Room.change(&p.room, allot.Share{Allotment: a, Instances: p.room.Instances})
+	}
+}
+
+func (p *Pool) takeRoom() bool { return p.node.Room.change(&p.room, p.room.Plus(1)) }
+func (p *Pool) giveRoomBack()  { p.node.Room.change(&p.room, p.room.Plus(-1)) }
+
+// mostRoom is the instances that the pool may have, as far as room goes.
+func (p *Pool) mostRoom() int { return p.node.Room.state.Load().Most(p.room) }
+
+// mayKeepAll is false while the pool has more ready instances than rights or its allotment
+// allow. None is then given a queued request, so the first to fall idle is the one that ends.
+func (p *Pool) mayKeepAll() bool { return p.ready <= p.room.Limit(p.purse.Usable()) }
