@@ -218,7 +218,7 @@ func stuckRights(t *testing.T, f *function) (found []string) {
 	w := f.world
 	rights, room := 0, 0
 	for n := range w.nodes {
-		room += n.freeRoom + len(n.deployments[f.index].instances)
+		room += n.room.Free + len(n.deployments[f.index].instances)
 		for _, parcel := range f.parcels[n.index] {
 			rights += parcel.Count
 		}
