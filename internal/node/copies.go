@@ -4,9 +4,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/standby"
 )
 
 // copyProbePeriod is both the gap between two searches for a copy, and the wait for one node.
@@ -32,10 +29,10 @@ func (l *loop) syncCopySearch(f *function, refused uint64) {
 	default:
 	}
 	wanted := s.unreachable || refused != s.refused || l.scaleOuts.open(f.name)
-	if f.copy >= plan.Stored || f.disk == standby.Idle || f.outlook.FleetReady > 0 {
+	if f.rules.HasCopy() || f.rules.Outlook().FleetReady > 0 {
 		*s = copySearch{refused: refused}
 	} else if wanted && s.result == nil && time.Now().After(s.next) {
-		result, stored, id := make(chan bool, 1), f.record.Stored, f.snapshot
+		result, stored, id := make(chan bool, 1), f.record.Stored, f.main.id
 		s.result, s.refused = result, refused
 		go func() {
 			result <- slices.ContainsFunc(stored, func(node string) bool {
@@ -44,7 +41,7 @@ func (l *loop) syncCopySearch(f *function, refused uint64) {
 				has, _ := l.peers.HasCopy(ctx, node, id) // a node that does not answer has none to offer
 				return has
 			})
-			l.changed()
+			l.changed(f.name)
 		}()
 	}
 	f.front.SetSnapshotUnreachable(s.unreachable)

@@ -14,42 +14,18 @@ import (
 	"github.com/forktree/forktree/internal/control/api"
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/depot"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// A phase is how far a node is out of service. Others get ready to do its work
-// before it stops doing it.
-type phase int32
-
 const (
-	inService phase = iota
-	// replacing: planners count on none of its room, and so equip other nodes.
-	// It still serves all that it did.
-	replacing
-	// unlisted: it leaves the routing tables, and serves what is on its way.
-	unlisted
-	// empty: it runs no instance, and passes on any request that still comes.
-	empty
-)
-
-const (
-	// planningRound is long enough for a report to reach the lead, and for the
-	// orders that follow to reach every node.
-	planningRound = 500 * time.Millisecond
-	// imagePatience bounds each wait for images to arrive on other nodes.
-	imagePatience = 10 * time.Second
 	// catalogPatience is how long a drain waits for etcd. Without it, others
 	// take over the node's roles when it falls silent, as after a crash.
 	catalogPatience = 2 * time.Second
-	// wholeQuotaPatience is how long a stop waits for etcd and an heir, if the node
-	// has all of a function's rights. It outlasts a stall and the election after it.
-	wholeQuotaPatience = 10 * time.Second
 	// copiesPatience is how long a stop waits for etcd, if the node has stored copies. It outlasts an election.
 	copiesPatience = 5 * time.Second
 	drainPoll      = 20 * time.Millisecond
-	// heirCount spreads the rights a little; planners move them on from there.
-	heirCount = 4
 )
 
 var errAlone = errors.New("no other node is in service to take its work")
@@ -87,11 +63,11 @@ type drain struct {
 	ended     chan struct{}
 }
 
-func (dr *drainer) reached(p phase) bool { return phase(dr.phase.Load()) >= p }
+func (dr *drainer) reached(p rules.Phase) bool { return rules.Phase(dr.phase.Load()) >= p }
 
 // Drain returns once the node is empty. The drain goes on if ctx ends first.
 func (dr *drainer) Drain(ctx context.Context, cmd catalog.Command) error {
-	if len(dr.heirs(ctx)) == 0 {
+	if len(dr.recipients(ctx)) == 0 {
 		return errAlone
 	}
 	var d *drain
@@ -134,7 +110,7 @@ func (dr *drainer) end(ctx context.Context) error {
 		<-d.ended
 	}
 	dr.current = nil
-	dr.enter(inService)
+	dr.enter(rules.InService)
 	dr.gateway.SetDraining(false)
 	if err := dr.catalog.SetDraining(ctx, false); err != nil {
 		return fmt.Errorf("the node serves again, but is still listed as draining; try again when etcd is back: %w", err)
@@ -151,13 +127,13 @@ func (dr *drainer) begin() *drain {
 		d.waitingFor.Store(new("etcd"))
 		dr.current = d
 		dr.gateway.SetDraining(true)
-		dr.enter(replacing)
+		dr.enter(rules.Replacing)
 		go dr.run(ctx, d)
 	}
 	return dr.current
 }
 
-func (dr *drainer) enter(p phase) {
+func (dr *drainer) enter(p rules.Phase) {
 	dr.phase.Store(int32(p))
 	dr.loop.wake()
 }
@@ -182,20 +158,20 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 	await("another voter to lead etcd", catalogPatience, func() bool { return !dr.catalog.YieldLeadership() })
 	announced := dr.announce(ctx)
 	if len(*dr.loop.functions.Load()) > 0 {
-		pause(2 * planningRound) // one for new planners to take over
-		await("other nodes to get its images", imagePatience, func() bool { return !dr.loop.expecting() })
+		pause(2 * rules.PlanningRound) // one for new planners to take over
+		await("other nodes to get its images", rules.ImagePatience, func() bool { return !dr.loop.expecting() })
 		relieved, patience := dr.loop.watchRelief()
 		await("its instances' successors to be ready", patience, relieved)
-		dr.enter(unlisted)
-		pause(planningRound)
+		dr.enter(rules.Unlisted)
+		pause(rules.PlanningRound)
 	}
 	if ctx.Err() != nil {
 		return
 	}
-	dr.enter(empty)
+	dr.enter(rules.Empty)
 	sheddingSince := time.Now()
 	emptied := sync.OnceFunc(func() {
-		await("the nodes that it feeds", imagePatience, func() bool { return dr.depot.Stats().Children == 0 })
+		await("the nodes that it feeds", rules.ImagePatience, func() bool { return dr.depot.Stats().Children == 0 })
 		dr.log.Info("drained", "took", time.Since(d.began).Round(time.Millisecond))
 		close(d.emptied)
 	})
@@ -203,21 +179,21 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 	for gap := drainPoll; pause(gap); {
 		round := time.Now()
 		announced = announced || dr.announce(ctx)
-		instances, rights, heirless := dr.shed(ctx)
+		instances, rights, alone := dr.shed(ctx)
 		d.waitingFor.Store(new(fmt.Sprintf("%d instances to finish, and for etcd and another node to take %d rights", instances, rights)))
 		// Rights that cannot move are no reason to put off a stop. They wait for the node's return.
 		// But a function whose whole quota waits there is down until then.
-		stuck := heirless || rights > 0 && !catalogAnswers(ctx, dr.catalog)
+		stuck := alone || rights > 0 && !catalogAnswers(ctx, dr.catalog)
 		if rights == 0 {
 			sheddingSince = round
 		}
-		worthWaiting := time.Since(sheddingSince) < wholeQuotaPatience && dr.holdsAWholeQuota()
+		worthWaiting := time.Since(sheddingSince) < rules.WholeQuotaPatience && dr.holdsAWholeQuota()
 		if instances == 0 && (rights == 0 || stuck && dr.stopping.Load() && !worthWaiting) {
 			d.settledAt.Store(&round)
 			emptied()
 		}
 		if gap = drainPoll; stuck || instances+rights == 0 {
-			gap = planningRound
+			gap = rules.PlanningRound
 		}
 	}
 }
@@ -242,8 +218,8 @@ func catalogAnswers(ctx context.Context, c *catalog.Catalog) bool {
 }
 
 // shed starts to give unused rights away, and says what the node still has.
-func (dr *drainer) shed(ctx context.Context) (instances, rights int, heirless bool) {
-	findHeirs := sync.OnceValue(func() []string { return dr.heirs(ctx) })
+func (dr *drainer) shed(ctx context.Context) (instances, rights int, alone bool) {
+	findRecipients := sync.OnceValue(func() []string { return dr.recipients(ctx) })
 	for _, f := range *dr.loop.functions.Load() {
 		status := f.pool.Status()
 		instances, rights = instances+status.Live, rights+status.Rights
@@ -251,14 +227,11 @@ func (dr *drainer) shed(ctx context.Context) (instances, rights int, heirless bo
 		if unused <= 0 || status.Leaving > 0 {
 			continue
 		}
-		heirs, to := findHeirs(), map[string]int{}
-		heirless = len(heirs) == 0
-		for i, heir := range heirs {
-			to[heir] = (unused + len(heirs) - 1 - i) / len(heirs)
-		}
+		to := rules.ShareOut(unused, findRecipients())
+		alone = len(to) == 0
 		dr.loop.do(func() { dr.loop.startGift(f, to, false) })
 	}
-	return instances, max(rights, dr.rightsInLedger()), heirless
+	return instances, max(rights, dr.rightsInLedger()), alone
 }
 
 // rightsInLedger includes those that the pools have not heard of yet.
@@ -272,9 +245,9 @@ func (dr *drainer) rightsInLedger() (rights int) {
 	return rights
 }
 
-// heirs names a few nodes that answer and are in service. It prefers this
+// recipients names a few nodes that answer and are in service. It prefers this
 // site's, and of those the ones that have an image.
-func (dr *drainer) heirs(ctx context.Context) []string {
+func (dr *drainer) recipients(ctx context.Context) []string {
 	const batch = 16
 	var near, far []string
 	for _, m := range dr.catalog.View().Members {
@@ -289,10 +262,10 @@ func (dr *drainer) heirs(ctx context.Context) []string {
 	for _, group := range [][]string{near, far} {
 		for names := range slices.Chunk(group, batch) {
 			images := api.ImagesInService(ctx, dr.peers, names)
-			heirs := slices.SortedFunc(maps.Keys(images), func(a, b string) int { return images[b] - images[a] })
-			if len(heirs) > 0 {
-				equipped := slices.DeleteFunc(slices.Clone(heirs), func(name string) bool { return images[name] < images[heirs[0]] })
-				return equipped[:min(len(equipped), heirCount)]
+			recipients := slices.SortedFunc(maps.Keys(images), func(a, b string) int { return images[b] - images[a] })
+			if len(recipients) > 0 {
+				equipped := slices.DeleteFunc(slices.Clone(recipients), func(name string) bool { return images[name] < images[recipients[0]] })
+				return equipped[:min(len(equipped), rules.Recipients)]
 			}
 		}
 	}
@@ -313,7 +286,7 @@ func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) err
 	dr.mu.Unlock()
 
 	var moving sync.WaitGroup
-	if len(dr.heirs(ctx)) > 0 {
+	if len(dr.recipients(ctx)) > 0 {
 		d := dr.begin()
 		moving.Go(func() { dr.moveCopies(ctx, handOver) })
 		select {
@@ -340,7 +313,7 @@ func (dr *drainer) moveCopies(ctx context.Context, handOver func(context.Context
 	}
 	go func() {
 		defer cancel()
-		for heard := time.Now(); poll.Sleep(ctx, planningRound); {
+		for heard := time.Now(); poll.Sleep(ctx, rules.PlanningRound); {
 			if catalogAnswers(ctx, dr.catalog) {
 				heard = time.Now()
 			} else if time.Since(heard) > patience {
@@ -362,7 +335,7 @@ func (dr *drainer) moveCopies(ctx context.Context, handOver func(context.Context
 // was drained, or that its last instances had. It ends early if they cannot move.
 func (dr *drainer) settle(ctx context.Context) {
 	began := time.Now()
-	if dr.rightsInLedger() == 0 || !dr.reached(replacing) && len(dr.heirs(ctx)) == 0 {
+	if dr.rightsInLedger() == 0 || !dr.reached(rules.Replacing) && len(dr.recipients(ctx)) == 0 {
 		return
 	}
 	for d := dr.begin(); dr.rightsInLedger() > 0 && !poll.Closed(d.ended) && poll.Sleep(ctx, drainPoll); {
@@ -370,4 +343,26 @@ func (dr *drainer) settle(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// expecting reports whether images are on their way for a function that this node runs.
+func (l *loop) expecting() (expecting bool) {
+	l.do(func() { expecting = l.rules.Expecting() })
+	return expecting
+}
+
+// watchRelief returns a check that other nodes have taken over from this one's instances, and the longest that a start may take.
+func (l *loop) watchRelief() (check func() bool, patience time.Duration) {
+	relieved := func(time.Duration) bool { return true } // if the loop has ended
+	l.do(func() {
+		relieved = l.rules.WatchRelief()
+		for _, f := range *l.functions.Load() {
+			patience = max(patience, f.record.Spec.WarmupTimeout)
+		}
+	})
+	return func() bool {
+		all := true
+		l.do(func() { all = relieved(l.now()) })
+		return all
+	}, patience
 }

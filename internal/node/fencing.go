@@ -22,9 +22,10 @@ func (l *loop) supplies() (supplies map[string]fencing.Supply) {
 	l.do(func() {
 		supplies = map[string]fencing.Supply{}
 		for _, f := range *l.functions.Load() {
+			outlook := f.rules.Outlook()
 			supplies[f.name] = fencing.Supply{
 				Minted: f.record.Minted, Quota: f.record.Spec.Quota,
-				Held: f.outlook.FleetHeld, Room: f.outlook.FleetRoom, Wanted: f.outlook.FleetWanted,
+				Held: outlook.FleetHeld, Room: outlook.FleetRoom, Wanted: outlook.FleetWanted,
 			}
 		}
 	})

@@ -4,64 +4,59 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/calendar"
+	rules "github.com/forktree/forktree/internal/plan/node"
+	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/readiness"
-	"github.com/forktree/forktree/internal/plan/route"
-	"github.com/forktree/forktree/internal/plan/standby"
-	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/serve/gateway"
 )
 
-// A function is one deployed function's parts on this node.
+// A function is one function's parts on this node. A name keeps them through a deletion,
+// so the instances of a deleted function and of its successor are counted against the same rights.
 type function struct {
 	name  string
 	pool  *dispatch.Pool
-	front *gateway.Function
+	front *gateway.Function // nil if the node has only ever known it as deleted
 	// knownCeiling is nil, unlike the pool's, while the node's fitness is not known.
 	knownCeiling atomic.Pointer[int]
 	hold         atomic.Pointer[plan.Hold]      // nil at first
 	published    atomic.Pointer[readiness.Node] // nil at first
 	heard        atomic.Int64                   // the Written of the last record that the pool has been set to
-	mayStart     atomic.Pointer[[]snapshot.ID]  // the keys of replaced; nil at first
+	mayStart     atomic.Pointer[[]snapshot.ID]  // see rules.Sources.Coming; nil at first
 
 	// The rest belongs to the loop.
-	record   catalog.Function
-	snapshot snapshot.ID
-	holding
-	lazy        lazyState
-	use         standby.Use
-	fit         fitness
-	outlook     plan.Outlook
-	reachedAt   time.Duration // when reachesInstances last held
-	giving      bool
-	routes      *route.Table  // the last that were ordered; nil at first
-	retired     []snapshot.ID // older snapshots whose images may still be here
-	predecessor snapshot.ID   // one of those, or zero; see findPredecessor
-	canary      *canary       // nil unless the traffic is split
-	wholeAt     time.Time     // since when the node has served from a whole image; zero if it does not
-	changedAt   time.Time     // when the revisions in use last changed
-	takeover    takeover.Tracker[snapshot.ID]
-	replaced    map[snapshot.ID]*replacedRevision // those that the takeover may start
-	scheduled   calendar.Demand
-	min         int // the manifest's, as the agent was last told it
-
-	copySearch copySearch
+	rules        *rules.Function
+	record       catalog.Function
+	main, canary *revision // nil if there is none
+	parcels      []quota.Parcel
+	readied      *image.Image // the one that the runtime was last told of
+	giving       bool
+	dismissed    bool // it was deleted, and may still have instances
+	copySearch   copySearch
 }
 
+// function returns nil unless one of that name is deployed.
 func (l *loop) function(name string) *function {
-	for _, f := range *l.functions.Load() {
-		if f.name == name {
-			return f
-		}
+	if f := l.known[name]; f != nil && f.rules.Deployed() {
+		return f
 	}
 	return nil
+}
+
+// partsOf returns a name's parts, new or not.
+func (l *loop) partsOf(name string) *function {
+	f := l.known[name]
+	if f == nil {
+		f = &function{name: name, pool: dispatch.New(l.shared, name)}
+		f.rules = l.rules.Add(name, poolPort{l, f})
+		l.known[name] = f
+	}
+	return f
 }
 
 func (l *loop) syncMembers(view *catalog.View) {
@@ -76,74 +71,112 @@ func (l *loop) syncMembers(view *catalog.View) {
 	l.members, l.fleet = view.Members, plan.NewFleet(siteOf, view.Draining()...)
 }
 
+// syncCatalog takes in whatever has changed in the catalog.
 func (l *loop) syncCatalog() {
+	epoch := l.catalog.Progress().Epoch // first, so that the view is no older
 	view := l.catalog.View()
 	l.syncMembers(view)
 	l.agent.SetFleet(l.fleet)
-
-	var functions []*function
-	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
-		record := view.Functions[name]
-		f := l.functionFor(record)
-		l.syncRevisions(f, record)
-		l.syncRights(f, view)
-		functions = append(functions, f)
+	listChanged := l.noteDeleted(view)
+	var changed []*function
+	for name, record := range view.Functions {
+		f := l.partsOf(name)
+		if record.Written != f.record.Written || record.Written == 0 || epoch != l.epoch { // only revisions of one epoch compare
+			listChanged = listChanged || !f.rules.Deployed()
+			l.deploy(f, record)
+			changed = append(changed, f)
+		}
 	}
-	l.noteDeleted(view)
-	l.functions.Store(&functions)
-	l.syncPlanned()
-	l.syncImages()
-	for _, f := range functions {
+	l.epoch = epoch
+	if listChanged {
+		l.listFunctions()
+	}
+	l.syncRights(view)
+	if !maps.EqualFunc(view.Secrets, l.secrets, func(a, b catalog.Secret) bool { return a.Updated.Equal(b.Updated) }) {
+		l.secrets = view.Secrets
+		l.rules.TouchAll()
+	}
+	l.rules.Sync(l.now())
+	for _, f := range changed {
 		f.heard.Store(f.record.Written)
 	}
 	l.scaleOuts.sync(view)
 }
 
-// syncPlanned tells the agent what to plan for.
-func (l *loop) syncPlanned() {
-	var planned []*plan.Function
-	for _, f := range *l.functions.Load() {
-		record := f.record
-		f.scheduled, f.min = calendar.At(l.clock.Now(), record.Windows, f.replicaStartTime()), f.minimum()
-		planned = append(planned, &plan.Function{
-			Name: f.name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
-			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes, FileBytes: record.Snapshot.FileBytes(),
-			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
-			Min: max(f.min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
-			EverySite: record.Spec.EverySite,
-			Priority:  record.Spec.Priority,
-			Calls:     record.Spec.Calls,
-		})
-		if f.canary != nil {
-			planned = append(planned, f.canary.planned(f.name))
+// listFunctions shows other goroutines the deployed functions, by name.
+func (l *loop) listFunctions() {
+	var functions []*function
+	for _, name := range slices.Sorted(maps.Keys(l.known)) {
+		if f := l.function(name); f != nil {
+			functions = append(functions, f)
 		}
 	}
-	l.agent.SetFunctions(planned)
+	l.functions.Store(&functions)
 }
 
-// replicaStartTime is 0 while new instances are clones.
-func (f *function) replicaStartTime() time.Duration {
-	if f.fit.cold {
-		return f.record.Spec.Start.Took
+// deploy follows a function's first record, a publish, a renewal, a rollback or a change of split or settings.
+func (l *loop) deploy(f *function, record catalog.Function) {
+	switch {
+	case f.front == nil:
+		f.front = l.gateway.Add(record.Spec, f.pool, l.fleet.Rank(l.Name))
+	case !f.rules.Deployed():
+		f.front.SetSpec(record.Spec)
+		f.front.Reinstate()
+	case f.record.Deletions != record.Deletions: // this node never saw the tombstone
+		l.dismiss(f)
 	}
-	return 0
-}
-
-// minimum keeps a replica warm for a function that would keep no clone.
-func (f *function) minimum() int {
-	if f.fit.cold && f.record.Spec.KeepsReplica {
-		return max(f.record.Spec.Min, 1)
+	spec := record.Spec
+	main := l.newRevision(f, catalog.Revision{Spec: spec, Snapshot: record.Snapshot, Published: record.Published, Stored: record.Stored})
+	next := rules.Record{
+		Main: &main.described, Quota: spec.Quota, Minted: record.Minted, Min: spec.Min, Priority: spec.Priority, Calls: spec.Calls,
+		EverySite: spec.EverySite, KeepsReplica: spec.KeepsReplica, Idle: spec.Idle, Deadline: spec.Deadline, Windows: record.Windows,
 	}
-	return f.record.Spec.Min
+	var canary *revision
+	if second, split := record.Numbered(record.Canary.Revision); split {
+		canary = l.newRevision(f, second)
+		next.Canary, next.Percent, spec = &canary.described, second.Percent, spec.Alongside(second.Spec)
+	}
+	change := f.changeTo(record, main, canary)
+	f.record, f.main, f.canary = record, main, canary
+	f.rules.Deploy(l.now(), next, change)
+	if change.Revised {
+		f.front.SetSpec(spec)
+	}
 }
 
-// syncCalendar notices that a scheduled window has moved on to its next phase, or that a snapshot has expired.
-func (l *loop) syncCalendar() {
-	for _, f := range *l.functions.Load() {
-		if f.min != f.minimum() || len(f.record.Windows) > 0 && calendar.At(l.clock.Now(), f.record.Windows, f.replicaStartTime()) != f.scheduled {
-			l.syncPlanned()
-			l.agent.Stir(l.now())
-			return
+func (f *function) changeTo(next catalog.Function, main, canary *revision) rules.Change {
+	old := f.record
+	if f.main == nil {
+		return rules.Change{Revised: true}
+	}
+	published := !next.Published.Equal(old.Published)
+	canaryRenewed := f.canary != nil && (canary == nil || !canary.Published.Equal(f.canary.Published))
+	return rules.Change{
+		Revised:    next.Generation != old.Generation || next.Main != old.Main || next.Canary != old.Canary || published || canaryRenewed,
+		Replaced:   published && main.id != f.main.id,
+		Redirected: next.Redirections != old.Redirections || next.Canary != old.Canary || next.Generation < old.Generation,
+	}
+}
+
+// readiness is as old as the loop's last look at the function.
+func (f *function) readiness() readiness.Node {
+	if r := f.published.Load(); r != nil {
+		return *r
+	}
+	return readiness.Node{}
+}
+
+// mayServe lists the snapshots that may yet be given a request here. It is safe outside the loop.
+func (f *function) mayServe() []snapshot.ID {
+	mayStart := f.mayStart.Load() // first, so that the pool is no older
+	ids := f.pool.Serves()
+	if mayStart == nil {
+		return ids
+	}
+	for _, id := range *mayStart {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
 		}
 	}
+	return ids
 }

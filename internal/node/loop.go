@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/heat"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -24,7 +27,7 @@ const inboxSize = 1024
 // ordersPatience is the longest that a starting node waits for a planner.
 const ordersPatience = 2 * time.Second
 
-// A loop owns the node's agent. Other goroutines reach it only through the
+// A loop owns the node's rules and its agent. Other goroutines reach it only through the
 // channels and atomics at the top.
 type loop struct {
 	*node
@@ -34,13 +37,19 @@ type loop struct {
 	notable   chan struct{}
 	ordered   chan struct{} // closed once a planner has said where requests go
 	functions atomic.Pointer[[]*function]
+	visited   atomic.Pointer[[]*function] // at the last observation
+	running   atomic.Pointer[[]*function] // those, and all others that have instances
 	roles     atomic.Pointer[roles]
 	cuts      atomic.Pointer[cuts]
 	observed  chan struct{} // wakes measureCores
 	idleCores atomic.Pointer[float64]
 	lastHeat  atomic.Pointer[heat.Report]
 
+	changedFunctions news[string]
+	changedSnapshots news[snapshot.ID]
+
 	born        time.Time
+	rules       *rules.Node
 	agent       *agent.Agent
 	fleet       *plan.Fleet
 	members     []catalog.Member // that fleet was made from
@@ -49,7 +58,11 @@ type loop struct {
 	neighbours  int
 	markOrdered func()
 	scaleOuts   *scaleOuts
-	deleted     map[string]*function
+	known       map[string]*function // deleted ones too
+	unservable  map[*function]bool
+	// Of the catalog, as it was last taken in.
+	epoch   string
+	secrets map[string]catalog.Secret
 }
 
 type letter struct {
@@ -72,19 +85,17 @@ func newLoop(n *node) *loop {
 	}
 	l.machine, l.observed = cores.ThisMachine(), make(chan struct{}, 1)
 	l.idleCores.Store(new(l.machine.Count()))
-	l.deleted = map[string]*function{}
+	l.known, l.unservable = map[string]*function{}, map[*function]bool{}
 	l.markOrdered = sync.OnceFunc(func() { close(l.ordered) })
 	l.functions.Store(&[]*function{})
+	l.visited.Store(&[]*function{})
+	l.running.Store(&[]*function{})
 	l.roles.Store(&roles{})
 	l.cuts.Store(&cuts{})
 	return l
 }
 
 func (l *loop) now() time.Duration { return time.Since(l.born) }
-
-// wake asks for a report at once, and changed for one soon. Neither blocks.
-func (l *loop) wake()    { poll.Nudge(l.urgent) }
-func (l *loop) changed() { poll.Nudge(l.notable) }
 
 // deliver takes a note from the mesh.
 func (l *loop) deliver(from string, payload []byte) {
@@ -131,6 +142,10 @@ func (l *loop) start(shared *dispatch.Node) {
 	l.shared = shared
 	l.syncMembers(l.catalog.View())
 	l.agent = agent.New(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	l.rules = rules.New(rules.Config{
+		Name: l.Name, Room: l.Room, StandbyLimit: l.StandbyLimit, ReserveOnly: l.ReserveOnly,
+		Agent: l.agent, Machine: machinePort{l}, Depot: depotPort{l},
+	})
 	l.scaleOuts = &scaleOuts{catalog: l.catalog, agent: l.agent, log: l.Log, clock: &l.clock, now: l.now, function: l.function}
 	l.syncCatalog()
 	go l.run()
@@ -141,17 +156,15 @@ func (l *loop) start(shared *dispatch.Node) {
 }
 
 func (l *loop) run() {
-	timer, forecast, forecasts := time.NewTimer(0), time.NewTimer(0), true
+	timer := time.NewTimer(0)
 	for {
 		select {
 		case <-timer.C:
-		case <-forecast.C:
-			forecasts = false
-			l.syncImages()
 		case letter := <-l.inbox:
 			l.agent.Receive(l.now(), letter.from, letter.message)
 		case <-l.urgent:
-			l.syncImages()
+			l.takeNews()
+			l.rules.Sync(l.now())
 			l.agent.Wake(l.now())
 		case <-l.notable:
 			l.agent.Stir(l.now())
@@ -170,20 +183,41 @@ func (l *loop) run() {
 			letter := <-l.inbox
 			l.agent.Receive(l.now(), letter.from, letter.message)
 		}
-		if now := l.now(); now >= l.agent.Due() {
-			l.syncCalendar()
-			l.agent.Tick(now, l.observe)
-			l.syncReach()
+		l.takeNews()
+		if visited, observed := l.rules.Tick(l.now()); observed {
+			l.publish(visited)
 		}
 		l.act(l.agent.Take())
 		l.publishHolds()
 		l.scaleOuts.check()
-		timer.Reset(l.agent.Due() - l.now())
-		if !forecasts && l.forecasting() {
-			forecasts = true
-			forecast.Reset(forecastEvery)
+		timer.Reset(l.rules.Due() - l.now())
+	}
+}
+
+// publish shows other goroutines what an observation has found.
+func (l *loop) publish(observed []*rules.Function) {
+	visited := make([]*function, 0, len(observed))
+	for _, seen := range observed {
+		f := l.known[seen.Name()]
+		if !seen.Deployed() {
+			l.clearDeleted(f)
+			continue
+		}
+		f.knownCeiling.Store(seen.Ceiling())
+		f.published.Store(new(seen.Readiness()))
+		l.syncCopySearch(f, f.front.Counters().Refused)
+		visited = append(visited, f)
+	}
+	running := slices.Clone(visited)
+	for _, f := range *l.running.Load() {
+		if f.rules.Runs() && !slices.Contains(visited, f) {
+			running = append(running, f)
 		}
 	}
+	l.visited.Store(&visited)
+	l.running.Store(&running)
+	l.syncReach(visited)
+	poll.Nudge(l.observed)
 }
 
 func (l *loop) act(actions agent.Actions) {
@@ -193,12 +227,8 @@ func (l *loop) act(actions agent.Actions) {
 		l.controlBytes.Add(uint64(len(payload)))
 		l.mesh.Send(envelope.To, payload)
 	}
-	for _, order := range actions.Orders {
-		if f := l.function(order.Function); f != nil {
-			l.obey(f, order)
-		} else if order.Fetch != nil {
-			l.fetchCanary(order)
-		}
+	if l.rules.Obey(l.now(), actions.Orders) {
+		l.markOrdered()
 	}
 	if len(actions.TestSpeed) > 0 {
 		go l.testSpeed(actions.TestSpeed)

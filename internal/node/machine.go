@@ -34,7 +34,7 @@ func lockDir(dir string) (unlock func() error, err error) {
 func (l *loop) measureCores() {
 	for {
 		l.idleCores.Store(new(l.machine.Idle(time.Now())))
-		for _, f := range *l.functions.Load() {
+		for _, f := range *l.visited.Load() {
 			f.pool.Measure(cores.TreeClock)
 		}
 		time.Sleep(pool.MeasureEvery)

@@ -79,7 +79,7 @@ func (all gauges) close() {
 func (l *loop) checkMemory(open gauges) {
 	var worst dispatch.Consumer
 	var worstOverrun, overrun, unused int64
-	for _, f := range *l.functions.Load() {
+	for _, f := range *l.running.Load() {
 		for _, instance := range f.pool.Consumers() {
 			over := open.read(instance) + instance.Held - instance.Budget
 			overrun, unused = overrun+max(over, 0), unused+max(-over, 0)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/forktree/forktree/internal/plan/heat"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/metrics"
 )
@@ -28,7 +29,7 @@ func (n *node) gatherNode(sink metrics.Sink) {
 	sink.With("role", "planner").Flag("role", role, roles.planner == n.Name)
 	sink.With("role", "lead").Flag("role", role, roles.leads)
 	sink.With("role", "etcd_leader").Flag("role", role, n.catalog.IsLeader())
-	sink.Flag("draining", "Whether the node is out of service, or on its way out.", n.drainer.reached(replacing))
+	sink.Flag("draining", "Whether the node is out of service, or on its way out.", n.drainer.reached(rules.Replacing))
 	sink.Gauge("heat", "How much of the node's free resources is taken, from 0 to 1.", n.heat())
 	sink.Gauge("room", "Instances that the node may run.", float64(n.Room))
 	sink.Gauge("room_free", "Instances that the node could still start.", float64(n.loop.shared.Room.Free()))

@@ -140,7 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	defer n.mesh.Close()
 	n.Hosts.Own, _, _ = net.SplitHostPort(n.advertised(n.GatewayListen))
-	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{
+	n.gateway = gateway.New(n.Name, n.mesh, n.loop.requested, gateway.Options{
 		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
 		StreamMemory: n.StreamMemoryMB << 20,
 	})
@@ -210,7 +210,7 @@ func (n *node) openDepot() (*depot.Depot, error) {
 			return publish.Shortcuts(n.catalog.View(), n.Name, id, unpublished)
 		},
 		IdleCores: func() float64 { return *n.loop.idleCores.Load() },
-		Changed:   n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
+		Changed:   n.loop.copiesChanged, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})
 	if err != nil {
 		return nil, err

@@ -4,117 +4,81 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
-	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
-	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/takeover"
-	"github.com/forktree/forktree/internal/serve/dispatch"
+	rules "github.com/forktree/forktree/internal/plan/node"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
-// canaryDelay is how long a node has had a function's main image before it asks
-// for the canary's. In a spike, the links are the main image's until then.
-const canaryDelay = 3 * time.Second
+// refitEvery is how soon a node notices that packages were installed or upgraded.
+const refitEvery = 15 * time.Second
 
-// A canary is the second revision of a split, on this node.
-type canary struct {
+// A revision is one that the node may run. It implements rules.Program. The catalog may no longer list it.
+type revision struct {
 	catalog.Revision
-	snapshot snapshot.ID
-	holding
-	fit fitness
+	loop      *loop
+	id        snapshot.ID
+	described rules.Revision
+	fitness   *fitness
 }
 
-// syncRevisions follows a publish, a renewal, a rollback or a change of split.
-func (l *loop) syncRevisions(f *function, record catalog.Function) {
-	old := f.record
-	l.followRelease(f, record)
-	f.record = record
-	second, split := record.Numbered(record.Canary.Revision)
-	renewed := !record.Published.Equal(old.Published) || f.canary != nil && !second.Published.Equal(f.canary.Published)
-	if record.Generation == old.Generation && record.Main == old.Main && record.Canary == old.Canary && !renewed {
-		if f.canary != nil && split {
-			f.canary.Revision = second
+// A fitness is what the runtime has said of this node and one snapshot.
+type fitness struct {
+	runtime.Fit
+	known   bool
+	asked   <-chan runtime.Fit // nil unless an answer is due
+	askedAt time.Time
+}
+
+// newRevision keeps what the node knows of the snapshot, if the function already has that.
+func (l *loop) newRevision(f *function, listed catalog.Revision) *revision {
+	m := listed.Snapshot
+	r := &revision{Revision: listed, loop: l, id: m.ID(), fitness: &fitness{}}
+	r.described = rules.Revision{
+		Snapshot: r.id.String(), StoredOn: listed.Stored, Program: r,
+		ImageBytes: image.Footprint(m), WireBytes: m.WireBytes, FileBytes: m.FileBytes(), Chunks: m.Chunks(),
+	}
+	for _, old := range []*revision{f.main, f.canary} {
+		if old != nil && old.id == r.id {
+			r.fitness = old.fitness
 		}
-		return
 	}
-	// Whichever of these is still in use is left alone.
-	if old.Generation != 0 {
-		f.retired = append(f.retired, f.snapshot)
-	}
-	if f.canary != nil {
-		f.retired = append(f.retired, f.canary.snapshot)
-	}
-	f.snapshot, f.preloaded, f.canary = record.Snapshot.ID(), false, nil
-	f.changedAt = time.Now()
-	spec := record.Spec
-	if split {
-		f.canary = &canary{Revision: second, snapshot: second.Snapshot.ID()}
-		spec = spec.Alongside(second.Spec)
-	}
-	f.front.SetSpec(spec)
-	l.agent.Wake(l.now())
+	return r
 }
 
-// paceImages holds back the images that arrive beside one that serves.
-func (l *loop) paceImages(f *function) {
-	if f.copy != plan.Whole && !f.filling {
-		status := f.pool.Status()
-		heldBack := takeover.HeldBack(time.Since(f.changedAt), status.Ready)
-		l.depot.SetUnhurried(f.snapshot, heldBack && status.Serving && !status.Slow && !f.takeover.Urgent(l.now()))
-	}
-	if id, ok := f.takeover.InHand(); ok {
-		l.depot.SetUnhurried(id, false)
-	}
-	if f.canary != nil {
-		l.depot.SetUnhurried(f.canary.snapshot, true)
-	}
+func revisionOf(r *rules.Revision) *revision { return r.Program.(*revision) }
+
+func (r *revision) HoldsFormerSecret() bool {
+	return len(r.loop.catalog.View().RotatedSince(r.Spec)) > 0
 }
 
-// syncCanary tells the pool whether it can fork the second revision.
-func (l *loop) syncCanary(f *function, main depot.ImageStatus, images []depot.ImageStatus, stored []snapshot.ID) {
-	if f.copy != plan.Whole || !l.ReserveOnly && !f.use.Recent(l.now()) { // standby is for the main revision alone
-		f.wholeAt = time.Time{}
-	} else if f.wholeAt.IsZero() {
-		f.wholeAt = time.Now()
+func (r *revision) Fit() rules.Fit {
+	r.askRuntime()
+	fit := rules.Fit{Known: r.fitness.known, Err: r.fitness.Err, OwnBytes: r.fitness.CopyBytes, DirtyBytes: r.Spec.DirtyBudgetBytes}
+	if r.fitness.ColdOnly || !r.Spec.ClonedAt(r.loop.clock.Now()) {
+		fit.Cold, fit.StartTime, fit.OwnBytes = true, r.Spec.Start.Took, r.Spec.Start.Bytes
 	}
-	c := f.canary
-	if c == nil {
-		f.pool.SetCanary(nil, 0)
-		return
-	}
-	var from *dispatch.Source
-	status := c.holding.update(c.snapshot, images, stored)
-	if status.Whole {
-		from = memorySource(c.Spec, status)
-	}
-	l.syncFit(&c.fit, c.Spec, c.Snapshot, c.snapshot)
-	f.pool.SetCanary(c.fit.apply(from), c.Percent)
-	l.loadCanary(f, main, status)
+	return fit
 }
 
-func (f *function) wantsCanary() bool {
-	return !f.wholeAt.IsZero() && time.Since(f.wholeAt) > canaryDelay
-}
-
-func (c *canary) planned(function string) *plan.Function {
-	return &plan.Function{
-		Name: plan.CompanionOf(function), Snapshot: c.snapshot.String(), Publishers: c.Stored,
-		ImageBytes: image.Footprint(c.Snapshot), WireBytes: c.Snapshot.WireBytes,
+// askRuntime renews the fitness now and then. It never waits for the answer.
+func (r *revision) askRuntime() {
+	l, fit := r.loop, r.fitness
+	if fit.asked == nil && time.Since(fit.askedAt) > refitEvery {
+		fit.asked, fit.askedAt = l.runtime.Fit(r.Snapshot), time.Now()
 	}
-}
-
-func (c *canary) local(f *function, live int) plan.Local {
-	return plan.CompanionLocal(f.name, c.snapshot.String(), c.copy, c.parents, f.wantsCanary(), live)
-}
-
-// fetchCanary carries out an order for a function's companion.
-func (l *loop) fetchCanary(order plan.Order) {
-	f := l.function(plan.FunctionOf(order.Function))
-	if f == nil || f.canary == nil || order.Fetch.Snapshot != f.canary.snapshot.String() || f.canary.copy != plan.None {
-		return
+	select {
+	case answer := <-fit.asked:
+		if answer.Err != nil && (fit.Err == nil || fit.Err.Error() != answer.Err.Error()) {
+			l.Log.Warn("this node cannot run the snapshot", "function", r.Spec.Name, "why", answer.Err)
+			reason := "unfit, and never chosen: " + answer.Err.Error()
+			l.events.Add(event.Event{Kind: event.Refused, Function: r.Spec.Name, Snapshot: r.id.String(), Reason: reason})
+		}
+		fit.Fit, fit.known, fit.asked = answer, true, nil
+	default:
+		if !fit.known {
+			l.changed(r.Spec.Name) // look again soon
+		}
 	}
-	if err := l.depot.FetchSuccessor(f.canary.Snapshot, order.Fetch.Feed); err != nil {
-		l.agent.Refuse(l.now(), order.Function, err.Error())
-	}
-	l.syncImages()
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
@@ -16,19 +17,23 @@ const (
 	giftRetry   = 20 * time.Millisecond
 )
 
-func (l *loop) syncRights(f *function, view *catalog.View) {
-	var parcels []quota.Parcel
+// syncRights gives each pool whose parcels have changed the new ones.
+func (l *loop) syncRights(view *catalog.View) {
+	all := map[string][]quota.Parcel{}
 	for _, p := range view.Parcels {
-		if p.Function == f.name {
-			parcels = append(parcels, quota.Parcel{ID: p.ID, Count: p.Count})
+		all[p.Function] = append(all[p.Function], quota.Parcel{ID: p.ID, Count: p.Count})
+	}
+	for name, f := range l.known {
+		parcels := all[name]
+		if l.Hooks.WrapRights != nil {
+			parcels = l.Hooks.WrapRights(parcels)
 		}
-	}
-	if l.Hooks.WrapRights != nil {
-		parcels = l.Hooks.WrapRights(parcels)
-	}
-	before := f.pool.Status().Rights
-	if f.pool.SetRights(parcels); f.pool.Status().Rights != before {
-		l.agent.Stir(l.now())
+		if !slices.Equal(parcels, f.parcels) {
+			f.parcels = parcels
+			f.pool.SetRights(parcels)
+			l.rules.Touch(name)
+			l.agent.Stir(l.now())
+		}
 	}
 }
 
@@ -55,6 +60,7 @@ func (l *loop) give(f *function, to map[string]int, recall bool) {
 		l.syncCatalog()
 		f.pool.EndGift()
 		f.giving = false
+		l.rules.Touch(f.name)
 	})
 }
 

@@ -184,7 +184,7 @@ func (s *scaleOuts) sync(view *catalog.View) {
 // publishHolds shows the agent's holds to other goroutines, and to the catalog.
 func (l *loop) publishHolds() {
 	l.recordMissingHolds()
-	for _, f := range *l.functions.Load() {
+	for _, f := range *l.visited.Load() {
 		hold := l.agent.CurrentHold(l.now(), f.name)
 		if known := f.hold.Load(); known == nil || known.Order != hold.Order || known.Instances != hold.Instances {
 			f.hold.Store(new(hold))
@@ -201,7 +201,7 @@ func (s *scaleOuts) check() {
 	s.watches = slices.DeleteFunc(s.watches, func(w *watch) bool {
 		f := s.function(w.request.Function)
 		w.Stands = s.agent.Stands(w.Hold)
-		ending, ended := w.Check(s.now(), f.outlook)
+		ending, ended := w.Check(s.now(), f.rules.Outlook())
 		if !ended {
 			s.agent.Renew(s.now(), w.Hold)
 			return false

@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/peer/lobby"
 	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
@@ -115,7 +116,7 @@ func (n *node) State(function string) api.NodeState {
 	state := api.NodeState{
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
 		Lead: roles.lead, ReachesThroughOthers: cuts.nodes, UnreachableSites: cuts.sites,
-		Draining: n.drainer.reached(replacing), Heat: n.heat(), StandbyLimit: n.StandbyLimit,
+		Draining: n.drainer.reached(rules.Replacing), Heat: n.heat(), StandbyLimit: n.StandbyLimit,
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
 	for _, f := range *n.loop.functions.Load() {

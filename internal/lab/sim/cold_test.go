@@ -20,8 +20,7 @@ func newColdShop(t *testing.T, sites string, quota, least int, start time.Durati
 		t.Fatal(err)
 	}
 	f := s.functions[0]
-	f.record.Min = least
-	s.notifyAll()
+	f.setMin(least)
 	s.advance(s.now + time.Minute) // for what the traffic started to go
 	s.Policy.Cold, f.ColdStart = true, start
 	s.advance(s.now + time.Second)
@@ -83,7 +82,7 @@ func TestReleaseStartsAReplicaBeforeItEndsOne(t *testing.T) {
 			before := f.published
 			s.publish(f, false)
 			s.await(t.Context(), time.Minute, func() bool { return f.published != before })
-			f.record.Min = least
+			f.setMin(least)
 			s.advance(s.now + time.Minute)
 			if in := s.running().deployments[0].instances[0]; in.snapshot != f.published {
 				t.Fatalf("%s still runs %s", in.id, in.snapshot.id)
@@ -120,5 +119,15 @@ func TestStartsThatOutlastAScaleRequestAreKept(t *testing.T) {
 		if started := s.forks - before; s.ready() != total || started != total-1 {
 			t.Errorf("in %s, %d are ready after %d starts", sites, s.ready(), started)
 		}
+	}
+}
+
+// setMin changes the function's minimum, until its next release.
+func (f *function) setMin(instances int) {
+	record := *f.record
+	record.Min = instances
+	f.record = &record
+	for n := range f.world.nodes {
+		n.syncCatalog()
 	}
 }

@@ -2,22 +2,16 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"time"
 
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // The behaviour in this file mirrors package depot.
-
-var (
-	errNoRoom   = errors.New("the node has no room")
-	errNoMemory = errors.New("the image does not fit in the node's memory")
-)
 
 // unlimited is the memory of a node that has no limit.
 const unlimited = 1 << 46
@@ -36,18 +30,21 @@ type image struct {
 	pins, feeding        int
 	lastUse              time.Duration
 
-	fromDisk, staged bool
-	standby          bool     // nothing waits for it
-	pace             resource // of a standby copy
-	lazy             bool     // faults have, or had, a fast way to be resolved
-	forecast         workset.Forecast
-	faultTime        time.Duration
-	hotFetched       int
-	threads          resource
-	steering         *source.Machine // while it fills from other nodes
-	feed             source.Feed
-	streams          []*stream
-	received         map[*machine]float64 // bytes
+	awaitedUntil time.Duration // by a demand's first clone
+
+	purpose    rules.Purpose
+	ahead      bool // it was whole before any demand
+	fromDisk   bool
+	pace       resource // of a standby copy
+	lazy       bool     // faults have, or had, a fast way to be resolved
+	faultTime  time.Duration
+	hotFetched int
+	threads    resource
+	steering   *source.Machine // while it fills from other nodes
+	feed       source.Feed
+	parents    []string // that it came from, once it is whole
+	streams    []*stream
+	received   map[*machine]float64 // bytes
 }
 
 func (m *machine) stores(s *snapshot) bool { return slices.Contains(m.stored, s) }
@@ -70,6 +67,9 @@ func (img *image) add(run int) {
 		img.count, img.version = img.count+1, img.version+1
 		if run < img.snapshot.codeRuns {
 			img.codeCount++
+			if img.hasCode() {
+				img.node.copiesChanged(img.snapshot)
+			}
 		}
 	}
 }
@@ -90,48 +90,57 @@ func (img *image) mode() string {
 	return "full"
 }
 
-// forkMode labels the instances that the image came for.
-func (img *image) forkMode() string {
-	if img.fromDisk || img.staged {
-		return ""
-	}
-	if !img.feed.Eager && !img.forecast.Start {
-		return "full"
-	}
-	return img.mode()
-}
-
 func (img *image) idle() bool { return img.pins == 0 && img.feeding == 0 && img.whole }
 
-func (n *node) loadLazily(s *snapshot) error { return n.fetch(s, source.Feed{Lazy: []string{n.name}}) }
-
-// fetch starts to bring an image into memory, from the node's disk if it can.
-func (n *node) fetch(s *snapshot, feed source.Feed) error {
-	if img := n.image(s); img != nil {
-		img.dropped, img.lastUse = false, n.now
-		img.standby, img.pace.perSecond = img.standby && img.whole, math.MaxFloat32
-		if img.steering != nil {
-			img.follow(feed)
-		} else if len(feed.Lazy) > 0 && !img.whole && !img.lazy {
-			img.lazy = true
-			img.progressed()
-		}
-		return nil
-	}
-	if n.deployments[s.fn.index].predecessor() == nil {
-		n.fitStandby(s.memoryBytes, nil) // it overwrites them
-	}
-	return n.begin(s, feed, false)
+func (n *node) loadLazily(s *snapshot) error {
+	return n.fetch(s, rules.Demand, source.Feed{Lazy: []string{n.name}})
 }
 
-func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
+// fetch starts to bring an image into memory, from the node's disk if it can.
+func (n *node) fetch(s *snapshot, why rules.Purpose, feed source.Feed) error {
+	if why == rules.Successor && feed.Eager {
+		why = rules.Demand
+	}
+	if why != rules.Demand {
+		feed.Lazy = nil
+	}
+	img := n.image(s)
+	switch {
+	case img != nil && why.Awaited():
+		img.demand(feed)
+		return nil
+	case img != nil:
+		img.dropped = false
+		return nil
+	case why == rules.Demand:
+		n.fitStandby(s.memoryBytes, nil) // it overwrites them
+	case !why.Awaited() && !n.keeps(s) && !n.fitStandby(s.memoryBytes, s):
+		return errStandbyFull
+	}
+	return n.begin(s, why, feed)
+}
+
+// demand is fetch for an image that is here, or on its way.
+func (img *image) demand(feed source.Feed) {
+	n := img.node
+	img.dropped, img.lastUse, img.awaitedUntil = false, n.now, n.now+firstCloneWait
+	img.purpose, img.pace.perSecond = rules.Demand, math.MaxFloat32
+	if img.steering != nil {
+		img.follow(feed)
+	} else if len(feed.Lazy) > 0 && !img.whole && !img.lazy {
+		img.lazy = true
+		n.copiesChanged(img.snapshot)
+	}
+}
+
+func (n *node) begin(s *snapshot, why rules.Purpose, feed source.Feed) error {
 	if free, idle := n.memory(); free+idle < s.memoryBytes {
-		return errNoMemory
+		return rules.ErrNoMemory
 	}
 	n.evict(s.memoryBytes)
 	img := &image{node: n, snapshot: s, began: n.now, fromDisk: n.stores(s), threads: resource{perSecond: n.Costs.FetchThreads}}
 	img.have = source.NewSet(s.runs)
-	img.standby, img.pace.perSecond = standby, standbyPace*s.wireBytes/s.memoryBytes
+	img.purpose, img.pace.perSecond = why, standbyPace*s.wireBytes/s.memoryBytes
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
 	switch {
@@ -151,32 +160,34 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 		img.download(feed)
 	}
 	n.logAbout(s, started)
-	n.wake()
+	n.copiesChanged(s)
 	return nil
 }
 
 // stage puts a whole image on the node, free of charge.
 func (n *node) stage(s *snapshot) {
 	if n.image(s) == nil {
-		n.images = append(n.images, &image{node: n, snapshot: s, whole: true, staged: true})
-		n.wake()
+		n.images = append(n.images, &image{node: n, snapshot: s, whole: true, ahead: true})
+		n.copiesChanged(s)
 	}
 }
 
-// progressed tells the node when the image has become startable, or whole.
+// progressed tells the node when the image has become whole.
 func (img *image) progressed() {
 	n := img.node
-	if img.fromDisk { // otherwise its ticks do
-		img.renewForecast()
-	}
 	if img.whole || img.count < img.snapshot.runs {
 		return
 	}
 	img.whole, img.lastUse = true, n.now
 	img.stopFetching()
+	n.copiesChanged(img.snapshot)
 	if img == n.caching {
-		n.wake()
+		n.cached, n.caching = append(n.cached, img.snapshot), nil
 		return
+	}
+	img.ahead = img.purpose == rules.Standby
+	if img.purpose.Awaited() && img.pins == 0 {
+		img.awaitedUntil = n.now + firstCloneWait
 	}
 	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began}
 	most := 0.0
@@ -189,7 +200,7 @@ func (img *image) progressed() {
 		}
 	}
 	n.logAbout(img.snapshot, done)
-	n.wake()
+	img.parents = []string{done.Parent}
 }
 
 // discard frees the image, which kills its clones and cuts off its children.
@@ -208,7 +219,11 @@ func (img *image) discard() {
 			in.die("its image was lost", instanceFailed)
 		}
 	}
-	n.wake()
+	if img == n.caching {
+		n.caching = nil
+		n.after(0, func() { n.deployments[img.snapshot.fn.index].rules.DeclineCache(n.age()) })
+	}
+	n.copiesChanged(img.snapshot)
 }
 
 // memory returns what is free under the limit, which may be less than nothing,
@@ -329,4 +344,9 @@ func (img *image) timeCode() {
 			img.timeFault(img.node.Costs.Fault + s.crossing())
 		}
 	}
+}
+
+func (n *node) hasWhole(s *snapshot) bool {
+	img := n.image(s)
+	return img != nil && img.whole
 }

@@ -1,41 +1,24 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/route"
+	rules "github.com/forktree/forktree/internal/plan/node"
 )
 
 // These, and the behaviour in this file, mirror package node's drain.go.
-const (
-	planningRound, imagePatience = 500 * time.Millisecond, 10 * time.Second
-	drainPoll, drainTimeout      = 20 * time.Millisecond, 30 * time.Second
-	wholeQuotaPatience           = 10 * time.Second
-	heirCount                    = 4
-)
-
-// A phase is how far a node is out of service.
-type phase int
-
-const (
-	inService phase = iota
-	replacing
-	unlisted
-	empty
-	closing // to clients
-)
+const drainPoll, drainTimeout = 20 * time.Millisecond, 30 * time.Second
 
 // stop is SIGTERM. Its mender starts the node again, once it has exited.
 func (n *node) stop() (mend func()) {
-	n.enter(replacing)
+	n.enter(rules.Replacing)
 	n.after(drainTimeout, n.exit)
-	if len(n.heirs()) == 0 {
+	if len(n.recipients()) == 0 {
 		n.exit()
 	} else {
 		n.transact(func() { n.listAsDraining(n.machine, true) }, func() {})
-		n.after(2*planningRound, n.unlist)
+		n.after(2*rules.PlanningRound, n.unlist)
 	}
 	return func() {
 		n.unfinished++
@@ -49,7 +32,7 @@ func (n *node) stop() (mend func()) {
 	}
 }
 
-func (n *node) enter(p phase) {
+func (n *node) enter(p rules.Phase) {
 	n.phase = max(n.phase, p)
 	n.wake()
 }
@@ -67,26 +50,18 @@ func (n *node) until(patience time.Duration, done func() bool, next func()) {
 }
 
 func (n *node) unlist() {
-	n.until(imagePatience, func() bool {
-		return !slices.ContainsFunc(n.deployments, func(d *deployment) bool { return d.routes != nil && d.routes.Expecting && len(d.instances) > 0 })
-	}, n.awaitRelief)
+	n.until(rules.ImagePatience, func() bool { return !n.rules.Expecting() }, n.awaitRelief)
 }
 
 func (n *node) awaitRelief() {
-	reliefs := make([]plan.Relief, len(n.deployments))
-	n.until(drainTimeout, func() bool {
-		all := true
-		for i, d := range n.deployments {
-			all = reliefs[i].Check(n.now, d.ready, d.outlook) && all
-		}
-		return all
-	}, func() {
-		n.enter(unlisted)
-		n.after(planningRound, func() {
-			n.enter(empty)
-			patientUntil := n.now + wholeQuotaPatience
+	relieved := n.rules.WatchRelief()
+	n.until(drainTimeout, func() bool { return relieved(n.age()) }, func() {
+		n.enter(rules.Unlisted)
+		n.after(rules.PlanningRound, func() {
+			n.enter(rules.Empty)
+			patientUntil := n.now + rules.WholeQuotaPatience
 			n.until(drainTimeout, func() bool { return n.shed(n.now < patientUntil) }, func() {
-				n.until(imagePatience, func() bool { return len(n.served) == 0 }, n.exit)
+				n.until(rules.ImagePatience, func() bool { return len(n.served) == 0 }, n.exit)
 			})
 		})
 	})
@@ -96,46 +71,42 @@ func (n *node) awaitRelief() {
 // While it is patient, it does not give up on a function's whole quota.
 func (n *node) shed(patient bool) (done bool) {
 	done = true
-	heirs := n.heirs()
+	recipients := n.recipients()
 	for _, d := range n.deployments {
-		stuck := len(heirs) == 0 || !n.reachesLedger(n.machine)
+		stuck := len(recipients) == 0 || !n.reachesLedger(n.machine)
 		done = done && len(d.instances) == 0 && (d.purse.Held() == 0 || stuck && !(patient && d.purse.Held() >= d.fn.Quota))
 		if unused := d.purse.Held() - len(d.instances); unused > 0 && !d.giving && !stuck {
-			to := map[string]int{}
-			for i, heir := range heirs {
-				to[heir.name] = (unused + len(heirs) - 1 - i) / len(heirs)
-			}
-			d.give(to, false)
+			d.give(rules.ShareOut(unused, recipients), false)
 		}
 	}
 	return done
 }
 
-// heirs prefers this site's nodes, and of those the ones with the most images.
-func (n *node) heirs() (heirs []*machine) {
+// recipients prefers this site's nodes, and of those the ones with the most images.
+func (n *node) recipients() (recipients []string) {
 	for _, group := range [][]*machine{n.site.machines, n.world.machines} {
 		most := 0
 		for _, m := range group {
-			if !m.running() || m.node.phase != inService || !n.joined(n.machine, m) || len(m.node.images) < most {
+			if !m.running() || m.node.phase != rules.InService || !n.joined(n.machine, m) || len(m.node.images) < most {
 				continue
 			}
 			if len(m.node.images) > most {
-				heirs, most = nil, len(m.node.images)
+				recipients, most = nil, len(m.node.images)
 			}
-			heirs = append(heirs, m)
+			recipients = append(recipients, m.name)
 		}
-		if len(heirs) > 0 {
+		if len(recipients) > 0 {
 			break
 		}
 	}
-	return heirs[:min(len(heirs), heirCount)]
+	return recipients[:min(len(recipients), rules.Recipients)]
 }
 
 // exit lets the node's last clients have their answers.
 func (n *node) exit() {
 	const closeTime = 3 * time.Second
-	if n.phase < closing {
-		n.phase, n.open = closing, false
+	if !n.closing {
+		n.phase, n.closing, n.open = rules.Empty, true, false
 		n.until(closeTime, func() bool { return len(n.clients) == 0 }, n.kill)
 	}
 }
@@ -154,28 +125,4 @@ func (w *world) listAsDraining(m *machine, draining bool) {
 	}
 	w.fleet = plan.NewFleet(siteOf, names...)
 	w.notifyAll()
-}
-
-// understate makes the node's report and its pools follow the phase.
-func (n *node) understate(locals []plan.Local) {
-	for i, d := range n.deployments {
-		if n.phase == inService {
-			return
-		}
-		local := &locals[i]
-		local.Ceiling, local.Limit = new(0), 0
-		servedBeyond := d.routes != nil && (len(d.routes.Sites) > 0 || slices.ContainsFunc(d.routes.Peers, func(p route.Peer) bool { return p.Node != n.name }))
-		if n.phase >= empty || n.phase >= unlisted && servedBeyond {
-			local.Serving, local.Capacity = false, 0
-		}
-		if n.phase >= empty {
-			d.sizer.Target, d.source = 0, forkSource{}
-			for _, in := range slices.Clone(d.instances) {
-				if in.ready {
-					in.retire("the node is draining")
-				}
-			}
-			d.recheck()
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/plan/fencing"
+	rules "github.com/forktree/forktree/internal/plan/node"
 )
 
 // These, and the behaviour in this file, mirror package fence.
@@ -43,8 +44,9 @@ func (n *node) supplies() map[string]fencing.Supply {
 	}
 	supplies := map[string]fencing.Supply{}
 	for _, d := range n.deployments {
+		outlook := d.rules.Outlook()
 		supplies[d.fn.Name] = fencing.Supply{
-			Minted: d.fn.Quota, Quota: d.fn.Quota, Held: d.outlook.FleetHeld, Room: d.outlook.FleetRoom, Wanted: d.outlook.FleetWanted,
+			Minted: d.fn.Quota, Quota: d.fn.Quota, Held: outlook.FleetHeld, Room: outlook.FleetRoom, Wanted: outlook.FleetWanted,
 		}
 	}
 	return supplies
@@ -163,7 +165,7 @@ func (w *world) powerOff(m *machine) {
 	if n == nil {
 		return
 	}
-	if n.kill(); !n.paused && n.phase == inService { // otherwise it comes back when its fault ends
+	if n.kill(); !n.paused && n.phase == rules.InService { // otherwise it comes back when its fault ends
 		w.unfinished++
 		w.after(bootTime, func() { w.restart(m); w.unfinished-- })
 	}

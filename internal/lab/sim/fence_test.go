@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	rules "github.com/forktree/forktree/internal/plan/node"
 )
 
 // withFencingAndDrains adds to a random schedule a fencing command with little
@@ -37,7 +38,7 @@ func withFencingAndDrains(seed uint64) string {
 
 var fencingSituations = map[string]func(*world) bool{
 	"a fenced node":                  anyMachine(func(m *machine) bool { return m.fenced }),
-	"a drained node":                 anyMachine(func(m *machine) bool { return m.node != nil && m.node.phase >= empty }),
+	"a drained node":                 anyMachine(func(m *machine) bool { return m.node != nil && m.node.phase >= rules.Empty }),
 	"a node that only forwards":      anyMachine(func(m *machine) bool { return m.node != nil && m.node.unconfirmed }),
 	"a node that is back after that": anyMachine(func(m *machine) bool { return m.incarnation > int64(m.lives) && m.running() }),
 }
@@ -101,7 +102,7 @@ func TestStoppingPlannerEndsItsScaleOuts(t *testing.T) {
 	w, sightings := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()}), 0
 	w.every(report.Step, nil, func() bool {
 		for n := range w.nodes {
-			if n.phase < unlisted || n.agent.Planner() != n.name {
+			if n.phase < rules.Unlisted || n.agent.Planner() != n.name {
 				continue
 			}
 			if sightings++; slices.ContainsFunc(w.automatics, func(a *automatic) bool { return a.node == n }) {

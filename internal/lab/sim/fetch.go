@@ -92,7 +92,6 @@ func (img *image) tick() {
 	if !img.hasCode() {
 		img.timeCode()
 	}
-	img.renewForecast()
 	img.steering.Tick(now)
 	img.act()
 }
@@ -240,7 +239,7 @@ func (n *node) awaitStock(s *stream, until time.Duration) {
 			img.hear(first, !s.peer)
 			img.steering.Accepted(n.now, s.id, first.Offer)
 			img.act()
-			img.node.wake()
+			img.node.copiesChanged(img.snapshot)
 		})
 	case n.now > until || !s.planned:
 		s.end(source.NoSnapshot)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/peer/transport"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/source"
 )
 
@@ -53,7 +54,7 @@ func (w *world) beginFlow(s *stream) {
 	child, snap, costs := s.image.node, s.image.snapshot, &w.Costs
 	intake := costs.intake(snap.imageSize) / snap.wireBytes / child.hardware.Speed
 	s.uses = []use{{&child.machine.cores.resource, intake}, {&s.image.threads, intake}}
-	if s.image.standby {
+	if s.image.purpose == rules.Standby {
 		s.uses = append(s.uses, use{&s.image.pace, 1})
 	}
 	if m := s.cacheRead(); m != nil {

@@ -8,7 +8,8 @@ import (
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/calendar"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/quota"
 )
 
@@ -22,7 +23,7 @@ type function struct {
 
 	// What the ledger holds.
 	published *snapshot
-	record    *plan.Function
+	record    *rules.Record
 	parcels   [][]quota.Parcel // by machine
 	movedAt   time.Duration    // when rights last did
 	versions  int
@@ -65,7 +66,7 @@ func (f *function) newSnapshot() *snapshot {
 		intoSite: make([]float64, len(w.sites)), outOfNode: make([]float64, len(w.machines)),
 		intoNode: make([]float64, len(w.machines)),
 	}
-	w.snapshots = append(w.snapshots, s)
+	w.snapshots, w.snapshotOf[s.id] = append(w.snapshots, s), s
 	return s
 }
 
@@ -75,13 +76,17 @@ func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 	for _, m := range storedOn {
 		s.storedOn = append(s.storedOn, m.name)
 	}
-	f.published, f.record = s, &plan.Function{
-		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes),
-		FileBytes: int64(s.wireBytes),
-		Quota:     f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle, Priority: f.Priority, Calls: f.Calls,
+	main := &rules.Revision{
+		Snapshot: s.id, StoredOn: s.storedOn, Program: s,
+		ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes), FileBytes: int64(s.wireBytes), Chunks: s.chunks,
 	}
-	announced := f.world.Policy.Announced(f.world.Scenario, slices.Index(f.world.functions, f))
-	f.record.Min, f.record.Staged = announced, announced
+	f.published, f.record = s, &rules.Record{
+		Main: main, Quota: f.Quota, Minted: f.Quota, Priority: f.Priority, Calls: f.Calls,
+		Idle: manifest.New(f.Name).Idle, Deadline: f.world.Scenario.Deadline,
+	}
+	if announced := f.world.Policy.Announced(f.world.Scenario, f.index); announced > 0 {
+		f.record.Windows = []calendar.Window{{Instances: announced, End: time.Time{}.Add(forGood)}}
+	}
 	f.world.ledger.revision++
 	f.world.notifyAll()
 }

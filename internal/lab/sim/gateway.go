@@ -77,21 +77,21 @@ func (d *deployment) count(counter *uint64) {
 	*counter++
 	quiet := d.now-d.lastRequest > quietSpell
 	if d.lastRequest = d.now; quiet {
+		d.changedFunctions = append(d.changedFunctions, d.fn)
 		d.wake()
 	}
 }
 
-func (d *deployment) setRoutes(table *route.Table) {
-	d.routes = table
+func (d *deployment) setRoutes(table *route.Table) (newlyLost bool) {
 	wasLost := d.router.Lost(d.now)
-	if d.router.SetTable(d.now, table, d.connect); !wasLost && d.router.Lost(d.now) {
-		d.agent.Stir(d.age())
-	}
+	d.router.SetTable(d.now, table, d.connect)
+	newlyLost = !wasLost && d.router.Lost(d.now)
 	if d.state().Parked() && d.choose(route.Client, d.now+d.Scenario.Deadline, false).Verdict == route.Forward {
 		d.recheck()
 	} else if len(d.queue) > 0 {
 		d.reroute(d.router.Free())
 	}
+	return newlyLost
 }
 
 func (d *deployment) choose(origin route.Origin, due time.Duration, rerouted bool) route.Choice {

@@ -1,5 +1,7 @@
 package sim
 
+import rules "github.com/forktree/forktree/internal/plan/node"
+
 // heldBytes is what package depot would hold on the node: its images, the
 // compressed chunks of those in use and, room allowing, a blank for the largest image that it lacks.
 // The blank is only counted here. Copies cost the same with it and without.
@@ -8,7 +10,7 @@ func (n *node) heldBytes(reserve bool) (held float64) {
 	_, standby := n.standbyImages()
 	for _, img := range n.images {
 		held += img.snapshot.memoryBytes
-		if payloads := img.snapshot.payloadBytes(); payloads <= free && !img.idle() && !img.standby {
+		if payloads := img.snapshot.payloadBytes(); payloads <= free && !img.idle() && img.purpose != rules.Standby {
 			held, free = held+payloads, free-payloads
 		}
 	}

@@ -73,7 +73,7 @@ func (d *deployment) fork() {
 		in.die("the image is gone", instanceFailed)
 		return
 	}
-	in.image.pins++
+	in.image.pins, in.image.awaitedUntil = in.image.pins+1, 0
 	in.wholeAtBirth, in.saved = in.image.whole, saved
 	if wait == 0 {
 		wait = d.cloneTime()
@@ -275,7 +275,7 @@ func (in *instance) admit(sample time.Duration) {
 	} else {
 		d.release(in)
 	}
-	d.stir()
+	d.changed()
 }
 
 // stall holds a frozen instance's run until it thaws or times out.
@@ -351,6 +351,6 @@ func (in *instance) kill() {
 		d.fn.countInstances(d.now-d.zero, -1)
 		d.logAbout(in.snapshot, event.Event{Kind: event.InstanceGone, Instance: in.id, Reason: in.retiredFor})
 		d.reconcile()
-		d.stir()
+		d.changed()
 	})
 }

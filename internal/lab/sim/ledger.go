@@ -165,6 +165,7 @@ func (d *deployment) give(to map[string]int, recall bool) {
 		d.purse.Settle()
 		d.reconcile()
 		d.giving = false
+		d.node.rules.Touch(d.fn.Name)
 		d.turn()
 	}
 	if !d.reachesLedger(d.machine) {

@@ -40,7 +40,7 @@ func (d *deployment) setAlarm() {
 		d.alarmed = false
 		d.reconcile()
 		if len(d.queue) > 0 {
-			d.stir()
+			d.changed()
 		}
 	})
 }

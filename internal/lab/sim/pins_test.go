@@ -37,8 +37,7 @@ func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
 		return err.Error()
 	}
 	f := w.functions[0]
-	f.record.Min = least
-	w.notifyAll()
+	f.setMin(least)
 	ready := func() (total int) {
 		for n := range w.nodes {
 			total += n.deployments[0].ready
@@ -129,8 +128,7 @@ func pinUnderLoad(t *testing.T, r *rand.Rand) (flaw string) {
 		}
 		f, ready := w.functions[0], 0
 		if f.record.Min == 0 {
-			f.record.Min = least
-			w.notifyAll()
+			f.setMin(least)
 		}
 		for n := range w.nodes {
 			ready += n.deployments[0].ready
@@ -176,8 +174,7 @@ func TestRequestThatNamesEveryNodeIsMetByAMinimumThatFillsTheQuota(t *testing.T)
 						t.Fatal(err)
 					}
 					request := &scaleRequest{fn: w.functions[0], instances: quota}
-					request.fn.record.Min = quota
-					w.notifyAll()
+					request.fn.setMin(quota)
 					w.advance(w.now + delay)
 					for _, m := range slices.Backward(w.machines) {
 						request.nodes = append(request.nodes, m.name)

@@ -4,13 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/allot"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
-	"github.com/forktree/forktree/internal/plan/standby"
-	"github.com/forktree/forktree/internal/plan/takeover"
 )
 
 // These, and the behaviour in this file and instance.go, mirror package dispatch.
@@ -26,21 +24,14 @@ type deployment struct {
 	*node
 	fn *function
 
-	newest    *snapshot // that the node knows of
-	retired   []*snapshot
-	changedAt time.Duration // when newest did
-	copy      plan.Copy
-	preloaded bool
-	reload    takeover.Retry
-	takeover  takeover.Tracker[*snapshot]
-	use       standby.Use
-	outlook   plan.Outlook
-	giving    bool
+	newest *snapshot // that the node knows of
+	rules  *rules.Function
+	record *rules.Record // as the node last heard
+	giving bool
 
 	redirections int // the function's, as the node last heard
 
 	router                  *route.Router
-	routes                  *route.Table // nil at first
 	entered, fromOtherSites uint64
 	lastRequest             time.Duration
 
@@ -49,6 +40,8 @@ type deployment struct {
 	cold, alarmed   bool          // its instances start as replicas; see setAlarm
 	purse           quota.Purse
 	share           allot.Share
+	ceiling         *int
+	runsInFleet     bool
 	source          forkSource
 	forkedFor       *snapshot
 	instances, idle []*instance
@@ -85,32 +78,8 @@ func (d *deployment) setSource(from forkSource) {
 	if d.Policy.Cold && d.now >= d.zero && !d.cold {
 		d.cold, d.sizer.CostlyForks = true, true
 		d.sizer.ExpectStarts(d.fn.ColdStart)
-		d.takeover.StartTime = d.fn.ColdStart
 	}
 	d.reconcile()
-}
-
-func (d *deployment) dropRetired() {
-	predecessor := d.predecessor()
-	d.retired = slices.DeleteFunc(d.retired, func(s *snapshot) bool {
-		if s == d.newest {
-			return true
-		}
-		if slices.Contains(d.takeover.MayStart(), s) || s == predecessor {
-			return false
-		}
-		if s == d.source.snapshot || slices.ContainsFunc(d.instances, func(in *instance) bool { return in.snapshot == s }) {
-			return false
-		}
-		if img := d.image(s); img != nil {
-			img.dropped = true
-			if d.takeover.Outpaced() && img.steering != nil {
-				img.discard()
-			}
-			d.tidy()
-		}
-		return true
-	})
 }
 
 func (d *deployment) setShare(next allot.Share) { d.room, d.share = d.room.After(d.share, next), next }
@@ -119,7 +88,11 @@ func (d *deployment) allowed() int {
 	if d.now < d.forkAt {
 		return min(d.purse.Usable(), d.share.Limit(len(d.instances)))
 	}
-	return min(d.purse.Usable(), d.room.Most(d.share))
+	room := d.room.Most(d.share)
+	if d.ceiling != nil {
+		room = min(room, *d.ceiling)
+	}
+	return min(d.purse.Usable(), room)
 }
 
 func (d *deployment) state() pool.State {
@@ -252,4 +225,33 @@ func (d *deployment) release(in *instance) {
 		d.idle = append(d.idle, in)
 	}
 	d.reconcile()
+}
+
+func (d *deployment) serves() (snapshots []*snapshot) {
+	if d.source.snapshot != nil {
+		snapshots = append(snapshots, d.source.snapshot)
+	}
+	for _, in := range d.instances {
+		if in.retiredFor == "" && in.withdrawn == "" && !slices.Contains(snapshots, in.snapshot) {
+			snapshots = append(snapshots, in.snapshot)
+		}
+	}
+	return snapshots
+}
+
+func (d *deployment) withdraw(s *snapshot, why string) {
+	if d.source.snapshot == s {
+		d.source = forkSource{}
+	}
+	for _, in := range d.instances {
+		if in.snapshot == s && in.ready {
+			in.retire(why)
+		} else if in.snapshot == s {
+			in.withdrawn = why
+		}
+	}
+	if d.reconcile(); d.state().Parked() {
+		d.recheck()
+	}
+	d.changed()
 }

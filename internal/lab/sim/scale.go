@@ -88,7 +88,7 @@ func (n *node) takeRequest(r *scaleRequest) {
 
 func (n *node) checkWatches() {
 	n.watches = slices.DeleteFunc(n.watches, func(w *watch) bool {
-		end, ended := w.Check(n.age(), n.deployments[w.request.fn.index].outlook)
+		end, ended := w.Check(n.age(), n.deployments[w.request.fn.index].rules.Outlook())
 		if ended {
 			w.request.end(end.Ready, end.Failure)
 		} else {

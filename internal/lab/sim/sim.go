@@ -44,15 +44,16 @@ type world struct {
 	clock
 	zero time.Duration // the scenario's second 0; far ahead during set-up
 
-	fleet     *plan.Fleet
-	sites     []*site
-	machines  []*machine
-	named     map[string]*machine
-	cores     []*processor
-	functions []*function
-	snapshots []*snapshot
-	ledger    ledger
-	deciders  []*policy.Decider
+	fleet      *plan.Fleet
+	sites      []*site
+	machines   []*machine
+	named      map[string]*machine
+	cores      []*processor
+	functions  []*function
+	snapshots  []*snapshot
+	snapshotOf map[string]*snapshot // by id
+	ledger     ledger
+	deciders   []*policy.Decider
 
 	partitions   []*partition
 	watchingMesh bool
@@ -99,7 +100,10 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 }
 
 func newWorld(o Options) *world {
-	return &world{Options: o, zero: forGood, luck: o.Scenario.Rand("hardware"), named: map[string]*machine{}, tally: report.NewTally(o.Scenario)}
+	return &world{
+		Options: o, zero: forGood, luck: o.Scenario.Rand("hardware"), tally: report.NewTally(o.Scenario),
+		named: map[string]*machine{}, snapshotOf: map[string]*snapshot{},
+	}
 }
 
 // nodes yields the processes that exist, paused ones too.

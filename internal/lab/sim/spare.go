@@ -13,12 +13,12 @@ type spare struct {
 }
 
 func (d *deployment) tendSpare() {
-	if !d.fn.costs.Servers || d.standbyBytes() == 0 || !d.sizer.Automatic {
+	if !d.fn.costs.Servers || !d.fillsStandby() || !d.sizer.Automatic {
 		return
 	}
 	var img *image
 	if d.source.whole && !d.cold && len(d.instances) < d.allowed() &&
-		pool.KeepsSpare(d.ready, d.starting, d.outlook.FleetReady > 0, d.now-d.lastFork) {
+		pool.KeepsSpare(d.ready, d.starting, d.runsInFleet, d.now-d.lastFork) {
 		img = d.image(d.source.snapshot)
 	}
 	if d.spare != nil && d.spare.image != img {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	rules "github.com/forktree/forktree/internal/plan/node"
 )
 
 // The same schedules as without standby, on nodes with room for a small image, for any
@@ -47,4 +48,9 @@ func TestRandomFaultSchedulesWithStandby(t *testing.T) {
 	if t.Logf("%d runs had %s after the faults began", count, filling); count == 0 && *seeds >= 300 {
 		t.Errorf("no run had %s, so the schedules no longer test it", filling)
 	}
+}
+
+func (d *deployment) filling() bool {
+	img := d.image(d.newest)
+	return img != nil && img.purpose == rules.Standby && !img.whole
 }

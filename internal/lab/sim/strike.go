@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	chunked "github.com/forktree/forktree/internal/memory/snapshot"
+	rules "github.com/forktree/forktree/internal/plan/node"
 )
 
 // fire carries out the scenario's event at an index.
@@ -186,7 +187,7 @@ func (w *world) describe() (fleet fault.Fleet) {
 	}
 	for _, m := range w.machines {
 		seen := fault.Node{
-			Name: m.name, Site: m.site.name, Down: !m.running() || m.node.phase > inService, BytesSent: int64(m.sentBytes), LeadsEtcd: m == w.ledger.leader,
+			Name: m.name, Site: m.site.name, Down: !m.running() || m.node.phase > rules.InService, BytesSent: int64(m.sentBytes), LeadsEtcd: m == w.ledger.leader,
 			Votes:  slices.Contains(w.ledger.voters, m),
 			CutOff: slices.ContainsFunc(w.partitions, func(p *partition) bool { return p.inside[m] }),
 		}

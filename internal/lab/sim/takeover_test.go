@@ -115,7 +115,7 @@ func (v *versionWatch) look(w *world) {
 // interims lists the nodes that run a revision whose copy they finished after it was replaced.
 func interims(w *world) (nodes []*node) {
 	for n := range w.nodes {
-		if s, ok := n.deployments[0].takeover.Interim(); ok && n.deployments[0].runs(s) {
+		if s, ok := n.deployments[0].rules.Interim(); ok && n.deployments[0].runs(w.snapshotOf[s]) {
 			nodes = append(nodes, n)
 		}
 	}
@@ -260,7 +260,8 @@ func TestNoNodeStartsTheCopyInHandAfterARollback(t *testing.T) {
 	w.overhear = func(n *node, _ agent.Envelope) {
 		d, f := n.deployments[0], w.functions[0]
 		first = cmp.Or(first, f.published)
-		if s, ok := d.takeover.InHand(); ok {
+		if id, ok := d.rules.InHand(); ok {
+			s := w.snapshotOf[id]
 			inHand[d] = s
 			if f.redirections == 0 {
 				f.redirections++

@@ -6,10 +6,9 @@ import (
 
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/workset"
-	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
-// The behaviour in this file mirrors dispatch's tracing, image's working set and node's forecasts.
+// The behaviour in this file mirrors dispatch's tracing and image's working set.
 const (
 	workingSetLasts = 3 * time.Second
 	// traceRequests is how many requests are served between two looks at the traced clones.
@@ -87,11 +86,8 @@ func (img *image) learn() {
 	}
 }
 
-// renewForecast decides whether lazy clones may start or serve, and tells the node of a change.
-func (img *image) renewForecast() {
-	if img.whole || !img.lazy || !img.hasCode() {
-		return
-	}
+// arrival gathers what a lazy clone's speed depends on.
+func (img *image) arrival() workset.Arrival {
 	b, n, s := img.believe(), img.node, img.snapshot
 	a := workset.Arrival{
 		Outside: b.outside, Fault: img.faultTime, Eager: img.feed.Eager || img.fromDisk && n.stores(s), Elapsed: n.now - img.began,
@@ -109,12 +105,5 @@ func (img *image) renewForecast() {
 		parent := n.named[img.steering.LazyParent()]
 		a.Far = parent != nil && parent.site != n.site
 	}
-	last := img.forecast
-	img.forecast = workset.Predict(a, n.Scenario.Deadline, last)
-	if img.forecast.InTime && !last.InTime {
-		n.logAbout(s, event.Event{Kind: event.WorkingSet})
-	}
-	if img.forecast.Start != last.Start || img.forecast.InTime != last.InTime {
-		n.wake()
-	}
+	return a
 }

@@ -17,13 +17,19 @@ import (
 func (d *Depot) openCache() {
 	d.cache = diskcache.New(diskcache.Config{
 		Dir: filepath.Join(d.config.Dir, "cache"), Limit: d.config.CacheLimit, Keys: d.config.Keys[:min(1, len(d.config.Keys))],
-		Reserve: d.config.DiskReserve, Changed: d.config.Changed, Log: d.config.Log, WrapReads: d.config.Hooks.WrapCacheReads,
+		Reserve: d.config.DiskReserve, Changed: func() { d.config.Changed(snapshot.ID{}) },
+		Log: d.config.Log, WrapReads: d.config.Hooks.WrapCacheReads,
 	})
 	d.running.Go(func() { d.cache.Run(d.ctx) })
 }
 
-// Cached describes the disk cache. It is cheap. No copy there is a stored one.
+// Cached describes the disk cache. No copy there is a stored one.
 func (d *Depot) Cached() diskcache.Status { return d.cache.Status() }
+
+// Caches reports whether the disk cache has a copy of the snapshot, and whether it is writing one.
+func (d *Depot) Caches(id snapshot.ID) (cached, writing bool) {
+	return d.cache.Has(id), d.cache.Summary().Writing == id
+}
 
 // KeepCached removes every cached copy that is in neither list. Spare ones stay until their room is needed.
 func (d *Depot) KeepCached(wanted, spare []snapshot.ID) { d.cache.Keep(wanted, spare) }
@@ -110,7 +116,7 @@ func (d *Depot) noteLoading(e *entry) {
 	e.image.SetStandby(false) // that pace is for the network's sake
 	e.dropPayloads()          // keeping them would double the pages to be made
 	d.mu.Unlock()
-	d.config.Changed()
+	d.config.Changed(e.image.ID())
 }
 
 // awaitLoad returns otherwise unless the load makes the image whole.

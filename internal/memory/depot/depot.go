@@ -19,6 +19,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/peer/linkmodel"
+	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -27,7 +28,7 @@ const DefaultSlots = 16
 
 var (
 	// ErrNoMemory means that an image does not fit under the node's limit.
-	ErrNoMemory = errors.New("not enough memory for the image")
+	ErrNoMemory = rules.ErrNoMemory
 
 	// ErrStandbyFull means that an image is not wanted enough to be kept on standby.
 	ErrStandbyFull = errors.New("the standby memory has no room for the image")
@@ -69,8 +70,8 @@ type Config struct {
 	Shortcuts func(id snapshot.ID, stored ...snapshot.Manifest) Shortcuts
 
 	// Changed says that an image appeared, became startable or whole, changed
-	// parent or went away, or that Stored changed.
-	Changed func()
+	// parent or went away, or that its stored copy came or went. The id is zero if the disk cache changed.
+	Changed func(snapshot.ID)
 
 	Event func(event.Event)
 	Log   *slog.Logger
@@ -128,7 +129,7 @@ func Open(config Config) (*Depot, error) {
 		config.Slots = DefaultSlots
 	}
 	if config.Changed == nil {
-		config.Changed = func() {}
+		config.Changed = func(snapshot.ID) {}
 	}
 	if config.Event == nil {
 		config.Event = func(event.Event) {}

@@ -109,8 +109,8 @@ func (d *Depot) fetch(o order) (changed bool, err error) {
 	}
 	d.tidyAndUnlock()
 	d.noteEvicted(evicted)
-	if changed || len(evicted) > 0 {
-		d.config.Changed()
+	if changed {
+		d.config.Changed(id)
 	}
 	return changed, err
 }
@@ -205,7 +205,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	d.running.Go(func() {
 		select {
 		case <-img.CodeReady():
-			d.config.Changed()
+			d.config.Changed(img.ID())
 		case <-ctx.Done():
 		}
 	})
@@ -248,7 +248,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	}
 	d.tidyAndUnlock()
 	d.config.Event(done)
-	d.config.Changed()
+	d.config.Changed(img.ID())
 }
 
 // load fills an image from the stored copy, taking faults out of turn.
@@ -299,7 +299,7 @@ func (d *Depot) download(ctx context.Context, e *entry) error {
 			e.lazy, e.lazyParent = true, s.LazyParent
 		}
 		d.mu.Unlock()
-		d.config.Changed()
+		d.config.Changed(e.image.ID())
 	}
 	return f.Run(ctx)
 }
@@ -348,7 +348,7 @@ func (d *Depot) lose(e *entry, reason error, unwanted bool) {
 	if !unwanted {
 		d.config.Log.Warn("lost an image", "snapshot", id.Short(), "err", reason)
 		d.config.Event(event.Event{Kind: event.ImageLost, Snapshot: id.String(), Reason: reason.Error()})
-		d.config.Changed()
+		d.config.Changed(id)
 	}
 }
 

@@ -137,7 +137,7 @@ func (d *Depot) checkCopy(c *storedCopy, check func(step func()) error) (hung bo
 		c.hung, hung = true, true
 		d.mu.Unlock()
 		d.config.Log.Warn("a stored copy does not count until its check ends", "snapshot", c.id.Short(), "err", errDiskHung)
-		d.config.Changed()
+		d.config.Changed(c.id)
 	})
 	err = check(func() { steps.Add(1) })
 	close(ended)

@@ -22,6 +22,7 @@ type entry struct {
 	pins     int // clones, and others who may have its files
 	feeding  int // children, and images that are being patched from it
 	lastUse  uint64
+	rank     int         // only for byWantLocked, which would otherwise look it up for each comparison
 	lastBusy time.Time   // when its payloads were last worth having
 	awaited  *time.Timer // not nil while a demand's first clone may be on its way
 	standby  bool        // it was fetched in case, and nobody has demanded it since
@@ -123,6 +124,10 @@ func (d *Depot) SetUnhurried(id snapshot.ID, unhurried bool) {
 // counts against the limit. It evicts idle images to make up for it.
 func (d *Depot) Reserve(bytes int64) {
 	d.mu.Lock()
+	if bytes == d.reserved {
+		d.mu.Unlock()
+		return
+	}
 	d.reserved = bytes
 	d.tidyAndUnlock()
 }
@@ -231,10 +236,11 @@ func (d *Depot) recycleLocked(e *entry) {
 
 // tidyAndUnlock gives up what is dropped or over a limit.
 func (d *Depot) tidyAndUnlock() {
-	before := len(d.images)
-	for _, e := range d.images {
+	var dropped []snapshot.ID
+	for id, e := range d.images {
 		if e.dropped && e.pins == 0 && e.feeding == 0 {
 			d.recycleLocked(e)
+			dropped = append(dropped, id)
 		}
 	}
 	var evicted []eviction
@@ -246,11 +252,10 @@ func (d *Depot) tidyAndUnlock() {
 	}
 	evicted = append(evicted, d.makeRoomLocked(0, "the node is over its memory limit")...)
 	d.fitExtrasLocked()
-	changed := len(d.images) < before
 	d.mu.Unlock()
 	d.noteEvicted(evicted)
-	if changed {
-		d.config.Changed()
+	for _, id := range dropped {
+		d.config.Changed(id)
 	}
 }
 
@@ -300,5 +305,6 @@ func (d *Depot) evictLocked(e *entry, reason string) eviction {
 func (d *Depot) noteEvicted(evicted []eviction) {
 	for _, e := range evicted {
 		d.config.Event(event.Event{Kind: event.Evicted, Snapshot: e.id.String(), Reason: e.reason})
+		d.config.Changed(e.id)
 	}
 }

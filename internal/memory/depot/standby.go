@@ -2,7 +2,6 @@ package depot
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -80,7 +79,7 @@ func (d *Depot) cancelIf(id snapshot.ID, applies func(*entry) bool) {
 	}
 	d.recycleLocked(e)
 	d.tidyAndUnlock()
-	d.config.Changed()
+	d.config.Changed(id)
 }
 
 // rankLocked is lower for an image that is wanted more, and negative if it is kept.
@@ -99,9 +98,12 @@ func (d *Depot) rankLocked(id snapshot.ID) int {
 
 // byWantLocked lists the images, the most wanted first.
 func (d *Depot) byWantLocked() []*entry {
-	return slices.SortedFunc(maps.Values(d.images), func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(d.rankLocked(a.image.ID()), d.rankLocked(b.image.ID())), cmp.Compare(b.lastUse, a.lastUse))
-	})
+	all := make([]*entry, 0, len(d.images))
+	for id, e := range d.images {
+		e.rank, all = d.rankLocked(id), append(all, e)
+	}
+	slices.SortFunc(all, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.lastUse, a.lastUse)) })
+	return all
 }
 
 // countsLocked reports whether an image counts against the standby limit. One
@@ -175,8 +177,6 @@ func (d *Depot) expire() {
 			evicted = append(evicted, d.evictLocked(leastWanted, "the machine is short of memory"))
 		}
 		d.tidyAndUnlock()
-		if d.noteEvicted(evicted); len(evicted) > 0 {
-			d.config.Changed()
-		}
+		d.noteEvicted(evicted)
 	}
 }

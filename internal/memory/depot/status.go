@@ -19,6 +19,7 @@ const unlimited = 1 << 46
 type ImageStatus struct {
 	ID          snapshot.ID
 	Have, Total int             // chunks
+	Bytes       int64           // once it is whole
 	Held        snapshot.Bitmap // which ones
 	Faults      int             // chunks that a clone or a lazy child had to wait for
 
@@ -44,34 +45,49 @@ type ImageStatus struct {
 	LazyParent string   // the latest to grant a link
 }
 
-// Images describes the images in memory, sorted by ID. It is cheap.
+// Images describes the images in memory, sorted by ID.
 func (d *Depot) Images() []ImageStatus {
 	children := d.server.Children()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	all := make([]ImageStatus, 0, len(d.images))
-	for id, e := range d.images {
-		img := e.image
-		if img.Err() != nil {
-			continue
+	for id := range d.images {
+		if s := d.statusLocked(id, children); s.Total > 0 {
+			all = append(all, s)
 		}
-		s := ImageStatus{
-			ID: id, Total: img.Manifest().Chunks(), Held: img.Bitmap(), Faults: img.Faults(),
-			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(), Standby: e.standby && e.filling,
-			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent, Preload: e.preload && e.filling, Ahead: e.ahead, Took: e.took,
-		}
-		s.Have = s.Held.Count()
-		s.Whole = s.Have == s.Total
-		s.Measured, s.Stored = img.Reads() != image.Reads{}, d.copies[id] != nil
-		s.Arrival.Eager = e.feed.Eager
-		s.Feeding = slices.ContainsFunc(children, func(c link.Child) bool { return c.Snapshot == id })
-		if s.Startable = s.Whole || e.lazy && poll.Closed(img.CodeReady()); s.Startable && !s.Whole {
-			s.Arrival = e.arrival(s)
-		}
-		all = append(all, s)
 	}
 	slices.SortFunc(all, func(a, b ImageStatus) int { return compareIDs(a.ID, b.ID) })
 	return all
+}
+
+// Status describes one snapshot. If its image is not in memory, only ID and Stored are set.
+func (d *Depot) Status(id snapshot.ID) ImageStatus {
+	children := d.server.Children()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.statusLocked(id, children)
+}
+
+func (d *Depot) statusLocked(id snapshot.ID, children []link.Child) ImageStatus {
+	e, stored := d.images[id], d.copies[id]
+	s := ImageStatus{ID: id, Stored: stored != nil && stored.verified && !stored.hung}
+	if e == nil || e.image.Err() != nil {
+		return s
+	}
+	img := e.image
+	s.Total, s.Held, s.Bytes, s.Faults = img.Manifest().Chunks(), img.Bitmap(), image.Footprint(img.Manifest()), img.Faults()
+	s.Have = s.Held.Count()
+	s.Whole, s.Lazy, s.LazyPending, s.FromDisk = s.Have == s.Total, e.lazy, e.status.LazyPending, e.fromDisk
+	s.Idle, s.Standby, s.Preload, s.Ahead = e.idle(), e.standby && e.filling, e.preload && e.filling, e.ahead
+	s.Parents, s.LazyParent, s.Took = slices.Clone(e.status.Parents), e.lazyParent, e.took
+	s.Measured = img.Reads() != image.Reads{}
+	s.Feeding = slices.ContainsFunc(children, func(c link.Child) bool { return c.Snapshot == id })
+	s.Startable = s.Whole || e.lazy && poll.Closed(img.CodeReady())
+	s.Arrival.Eager = e.feed.Eager
+	if s.Startable && !s.Whole {
+		s.Arrival = e.arrival(s)
+	}
+	return s
 }
 
 // A fault during a load from the disk cache waits for a busy disk, and may need a huge page made. So it is taken to last
@@ -103,8 +119,8 @@ func (e *entry) arrival(s ImageStatus) workset.Arrival {
 // Parents that are lost at the same time count once.
 type Orphans struct{ Seen, Rescued, Killed int }
 
-// Stats describes the depot as a whole. Counts run from the node's start.
-type Stats struct {
+// Load is what the depot has in use and to spare.
+type Load struct {
 	SlotsUsed, SlotsFree, PeakSlots int
 	LazyUnsupported                 error // why this node can only fork in full, or nil
 
@@ -113,6 +129,14 @@ type Stats struct {
 	Streams  int          // the bulk streams among them
 
 	MemoryFree int64 // under the limit, counting what evicting idle images would give; huge without a limit
+
+	CacheLimit int64 // these two are as in diskcache.Status
+	CacheRate  float64
+}
+
+// Stats describes the depot as a whole. Counts run from the node's start.
+type Stats struct {
+	Load
 	ImageBytes int64 // what the images take once whole, with the compressed payloads that they keep
 
 	ReserveBytes, ReserveMissingBytes int64 // touched for the next image, and still to be
@@ -131,12 +155,10 @@ func (d *Depot) Available() int64 {
 	return free + idle
 }
 
-// Stats returns the depot's present figures.
-func (d *Depot) Stats() Stats {
-	s := Stats{
-		LazyUnsupported: image.LazySupported(), Feeding: d.server.Children(),
-		BytesSent: d.server.Sent.Totals(), BytesReceived: d.client.Received.Totals(),
-	}
+// Load returns the part of Stats that is cheap enough for every report.
+func (d *Depot) Load() Load {
+	cache := d.cache.Summary()
+	s := Load{LazyUnsupported: image.LazySupported(), Feeding: d.server.Children(), CacheLimit: cache.Limit, CacheRate: cache.Rate}
 	s.SlotsUsed, s.SlotsFree, s.PeakSlots = d.slots.Count()
 	for i, child := range s.Feeding {
 		if i == 0 || child.Node != s.Feeding[i-1].Node {
@@ -146,10 +168,16 @@ func (d *Depot) Stats() Stats {
 			s.Streams++
 		}
 	}
+	s.MemoryFree = max(d.Available(), 0)
+	return s
+}
+
+// Stats returns the depot's present figures.
+func (d *Depot) Stats() Stats {
+	s := Stats{Load: d.Load(), BytesSent: d.server.Sent.Totals(), BytesReceived: d.client.Received.Totals()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	free, idle := d.memoryLocked()
-	s.MemoryFree, s.Orphans = max(free+idle, 0), d.orphans
+	s.Orphans = d.orphans
 	for _, e := range d.images {
 		s.ImageBytes += e.footprint() + e.payloadBytes()
 	}

@@ -213,7 +213,7 @@ func (d *Depot) write(ctx context.Context, m snapshot.Manifest, dispensable func
 	d.copies[id] = &storedCopy{id: id, verified: true}
 	delete(d.damaged, id)
 	d.mu.Unlock()
-	d.config.Changed()
+	d.config.Changed(id)
 	return nil
 }
 
@@ -313,7 +313,7 @@ func (d *Depot) verify(ctx context.Context, id snapshot.ID) error {
 	c.verified, c.hung = true, false
 	d.mu.Unlock()
 	if news {
-		d.config.Changed()
+		d.config.Changed(id)
 	}
 	return nil
 }
@@ -329,7 +329,7 @@ func (d *Depot) Remove(id snapshot.ID) error {
 	delete(d.copies, id)
 	delete(d.damaged, id)
 	d.mu.Unlock()
-	defer d.config.Changed()
+	defer d.config.Changed(id)
 	return d.store.Remove(id)
 }
 
@@ -357,7 +357,7 @@ func (d *Depot) withdraw(c *storedCopy, warning string, err error) bool {
 	d.mu.Unlock()
 	if current {
 		d.config.Log.Warn(warning, "snapshot", c.id.Short(), "err", err)
-		d.config.Changed()
+		d.config.Changed(c.id)
 	}
 	return current
 }

@@ -86,11 +86,26 @@ type Status struct {
 func (c *Cache) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := Status{Bytes: c.bytesLocked(), Rate: c.rate}
+	s := c.summaryLocked()
+	s.Bytes = c.bytesLocked()
+	if c.hung == 0 {
+		s.Copies = slices.SortedFunc(maps.Keys(c.copies), func(a, b snapshot.ID) int { return slices.Compare(a[:], b[:]) })
+	}
+	return s
+}
+
+// Summary is Status without Copies and Bytes, which take time for each copy.
+func (c *Cache) Summary() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.summaryLocked()
+}
+
+func (c *Cache) summaryLocked() Status {
+	s := Status{Rate: c.rate}
 	if c.hung > 0 {
 		return s
 	}
-	s.Copies = slices.SortedFunc(maps.Keys(c.copies), func(a, b snapshot.ID) int { return slices.Compare(a[:], b[:]) })
 	s.Limit = c.limit
 	if c.writing != nil {
 		s.Writing = c.writing.id

@@ -119,7 +119,7 @@ func TestDeployMeasuresAClonesMemory(t *testing.T) {
 func (s *subject) serviceTime(concurrency float64) time.Duration {
 	img := s.whole()
 	p := dispatch.New(&dispatch.Node{
-		Runtime: s.Runtime, Room: dispatch.NewRoom(1), Changed: func() {}, Log: func(event.Event) {},
+		Runtime: s.Runtime, Room: dispatch.NewRoom(1), Changed: func(string) {}, Log: func(event.Event) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 	}, s.fn.Name)
 	defer p.Close()

@@ -225,7 +225,7 @@ func (p *Pool) replace(in *instance) {
 	defer p.mu.Unlock()
 	p.retire(in, "it asked to be replaced")
 	p.reconcile()
-	p.node.Changed()
+	p.node.Changed(p.function)
 }
 
 // prove runs the sample until it is answered within the deadline, and not with 5xx.
@@ -301,7 +301,7 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	} else {
 		p.offer(in)
 	}
-	p.node.Changed()
+	p.node.Changed(p.function)
 }
 
 // retire takes a ready instance out of service, with mu held. A busy one is
@@ -351,7 +351,7 @@ func (p *Pool) end(in *instance, startErr error) {
 	p.giveRoomBack()
 	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.retired})
 	p.reconcile()
-	p.node.Changed()
+	p.node.Changed(p.function)
 }
 
 // fail holds further forks back for a while, with mu held. Forks that fail

@@ -175,7 +175,7 @@ func (p *Pool) recall() bool {
 	p.ready++
 	p.offer(in)
 	p.freeLanes(in)
-	p.node.Changed()
+	p.node.Changed(p.function)
 	return true
 }
 

@@ -28,7 +28,7 @@ func TestCountsComeOutEvenAfterRequestsWereLinedUp(t *testing.T) {
 	fn.Timeout, fn.Deadline = time.Minute, time.Minute
 	img := imagetest.New(t, wasmtest.Warm(t, fn, module))
 	p := New(&Node{
-		Runtime: wasmtest.Runtime(), Room: NewRoom(instances), Changed: func() {}, Log: func(event.Event) {},
+		Runtime: wasmtest.Runtime(), Room: NewRoom(instances), Changed: func(string) {}, Log: func(event.Event) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 	}, fn.Name)
 	defer p.Close()

@@ -68,7 +68,7 @@ func (p *Pool) setAlarm() {
 		p.alarmed = false
 		p.reconcile()
 		if p.queue.Len() > 0 {
-			p.node.Changed()
+			p.node.Changed(p.function)
 		}
 	})
 }

@@ -22,7 +22,7 @@ func TestInstanceIsReplacedAfterATimeOutOnlyIfItDoesNotRecover(t *testing.T) {
 	fn.Timeout = 2 * time.Second
 	reasons := make(chan string, 8)
 	p := New(&Node{
-		Runtime: wasmtest.Runtime(), Room: NewRoom(1), Changed: func() {},
+		Runtime: wasmtest.Runtime(), Room: NewRoom(1), Changed: func(string) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 		Log: func(e event.Event) {
 			if e.Kind == event.InstanceGone {

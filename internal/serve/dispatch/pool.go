@@ -35,8 +35,8 @@ type Node struct {
 	FreeMemory atomic.Int64
 	// Acquire pins an image that is in memory or arriving.
 	Acquire func(snapshot.ID) (img *image.Image, release func(), ok bool)
-	// Changed says that the planner should hear from the node. It must not block.
-	Changed func()
+	// Changed says that the planner should hear of a function. It must not block.
+	Changed func(function string)
 	Log     func(event.Event)
 	// Now is the agreed time of day. It may be nil if no snapshot has a max_age.
 	Now func() time.Time

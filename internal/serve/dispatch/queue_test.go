@@ -17,7 +17,7 @@ func TestTimeSpentWithNoInstanceIsNotQuotedAsAWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const long, short = 3 * time.Second, 100 * time.Millisecond
 		p := New(&Node{
-			Room: NewRoom(1), Automatic: true, Changed: func() {}, Log: func(event.Event) {},
+			Room: NewRoom(1), Automatic: true, Changed: func(string) {}, Log: func(event.Event) {},
 			Acquire: func(snapshot.ID) (*image.Image, func(), bool) { <-t.Context().Done(); return nil, nil, false },
 		}, "checkout")
 		defer p.Close()

@@ -157,7 +157,7 @@ func (p *Pool) endSpare() {
 	p.spare = nil
 	p.node.spares.remove(s)
 	close(s.gone)
-	p.node.Changed()
+	p.node.Changed(p.function)
 }
 
 // A spareSet is all of a node's spares. They are never more than its free room, but for those that are being ended.

@@ -89,7 +89,7 @@ func smallImage(t *testing.T) *image.Image {
 func newFreezer(t rapid.TB, img *image.Image, room int) *freezer {
 	f := &freezer{t: t, room: room, processes: map[string]int{}, rights: map[string]int{}}
 	f.node = &Node{
-		Runtime: f, Room: NewRoom(room), Automatic: true, Spares: true, Changed: func() {}, Log: func(event.Event) {}, Now: time.Now,
+		Runtime: f, Room: NewRoom(room), Automatic: true, Spares: true, Changed: func(string) {}, Log: func(event.Event) {}, Now: time.Now,
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 	}
 	f.node.FreeMemory.Store(1 << 40)

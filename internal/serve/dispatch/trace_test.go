@@ -30,7 +30,7 @@ func checkoutOfShows(t *testing.T) (manifest.Function, snapshot.Contents) {
 
 func poolOn(t *testing.T, img *image.Image, source Source, instances int) *Pool {
 	p := New(&Node{
-		Runtime: wasmtest.Runtime(), Room: NewRoom(instances), Changed: func() {}, Log: func(event.Event) {},
+		Runtime: wasmtest.Runtime(), Room: NewRoom(instances), Changed: func(string) {}, Log: func(event.Event) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 	}, source.Function.Name)
 	t.Cleanup(p.Close)

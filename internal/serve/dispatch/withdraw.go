@@ -49,7 +49,7 @@ func (p *Pool) Withdraw(id snapshot.ID, why string) {
 		}
 	}
 	p.reconcile()
-	p.node.Changed()
+	p.node.Changed(p.function)
 }
 
 // PrivateBytes is the memory that is set aside for a snapshot's instances.

@@ -53,7 +53,7 @@ func newPerfectFleet(t *testing.T, img *image.Image, instances ...int) perfectFl
 	}()
 	for rank, count := range instances {
 		name := fmt.Sprint("n", rank)
-		p.gateways[name] = New(name, p, func() {}, Options{})
+		p.gateways[name] = New(name, p, func(string) {}, Options{})
 		p.functions = append(p.functions, p.gateways[name].Add(spec, puppetPool(t, spec, img, count, invoked), rank))
 		if count > 0 {
 			table.Peers = append(table.Peers, route.Peer{Node: name, Weight: float64(count)})

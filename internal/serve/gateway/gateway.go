@@ -44,7 +44,7 @@ type Options struct {
 type Gateway struct {
 	node  string
 	peers Peers
-	wake  func()
+	wake  func(function string)
 	born  time.Time
 
 	options   Options
@@ -66,8 +66,8 @@ type Gateway struct {
 }
 
 // New returns a gateway with no functions. wake is called, and must not block,
-// when requests come after a quiet spell.
-func New(node string, peers Peers, wake func(), options Options) *Gateway {
+// when a function's requests come after a quiet spell.
+func New(node string, peers Peers, wake func(function string), options Options) *Gateway {
 	g := &Gateway{
 		node: node, peers: peers, wake: wake, born: time.Now(), options: options,
 		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), budget: newBudget(cmp.Or(options.Memory, DefaultMemory)),
@@ -186,6 +186,6 @@ func (f *Function) count(counter *atomic.Uint64) {
 	counter.Add(1)
 	now := int64(f.gateway.now())
 	if now-f.lastAt.Swap(now) > int64(quietSpell) {
-		f.gateway.wake()
+		f.gateway.wake(f.spec.Load().Name)
 	}
 }

@@ -76,7 +76,7 @@ func smallImage(t *testing.T) *image.Image {
 
 func puppetPool(t *testing.T, spec manifest.Function, img *image.Image, instances int, invoked chan invocation) *dispatch.Pool {
 	pool := dispatch.New(&dispatch.Node{
-		Runtime: puppet{invoked: invoked}, Room: dispatch.NewRoom(instances), Changed: func() {}, Log: func(event.Event) {},
+		Runtime: puppet{invoked: invoked}, Room: dispatch.NewRoom(instances), Changed: func(string) {}, Log: func(event.Event) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 	}, spec.Name)
 	t.Cleanup(pool.Close)
@@ -103,13 +103,13 @@ func newShop(t *testing.T, forwarded bool, options Options) shop {
 	s := shop{invoked: make(chan invocation, 8)}
 	s.pool = puppetPool(t, spec, smallImage(t), 1, s.invoked)
 
-	g := New("peer", mesh.New(mesh.Config{}), func() {}, options)
+	g := New("peer", mesh.New(mesh.Config{}), func(string) {}, options)
 	s.front = g.Add(spec, s.pool, 0)
 	if forwarded {
 		var hangUp func()
 		s.peers, hangUp = linkTo(mesh.New(mesh.Config{Exchange: g.ExchangePeer}))
 		t.Cleanup(func() { go hangUp() })
-		g = New("entry", s.peers, func() {}, options)
+		g = New("entry", s.peers, func(string) {}, options)
 		s.front = g.Add(spec, dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name), 0)
 		s.front.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		await(t, "the peer is connected", func() bool { return s.peers.Usable("peer") })

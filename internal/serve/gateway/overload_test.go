@@ -38,7 +38,7 @@ func TestThreeTimesTheLoadOnAPerfectMachine(t *testing.T) {
 		peers := mesh.New(mesh.Config{})
 		defer time.Sleep(time.Second) // for the watchdog to end
 		defer peers.Close()
-		f := New("node", peers, func() {}, Options{}).Add(spec, pool, 0)
+		f := New("node", peers, func(string) {}, Options{}).Add(spec, pool, 0)
 		f.SetRoutes(&route.Table{})
 
 		var buyers sync.WaitGroup

@@ -45,7 +45,7 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 		peers, hangUp := linkTo(peer)
 		defer hangUp()
 
-		g, spec := New("entry", peers, func() {}, Options{}), manifest.NewCloned("checkout")
+		g, spec := New("entry", peers, func(string) {}, Options{}), manifest.NewCloned("checkout")
 		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
 		defer empty.Close()
 		g.Add(spec, empty, 0).SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
@@ -100,7 +100,7 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				spec := manifest.NewCloned("checkout")
 				empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
 				defer empty.Close()
-				f := New("entry", peers, func() {}, Options{}).Add(spec, empty, 0)
+				f := New("entry", peers, func(string) {}, Options{}).Add(spec, empty, 0)
 				planning, stop := context.WithCancel(t.Context())
 				defer stop()
 				go func() {
@@ -130,7 +130,7 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 		peers, hangUp := linkTo(peer)
 		defer hangUp()
 
-		g, spec := New("entry", peers, func() {}, Options{}), manifest.NewCloned("checkout")
+		g, spec := New("entry", peers, func(string) {}, Options{}), manifest.NewCloned("checkout")
 		spec.MaxBodyBytes = 64 << 20
 		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
 		defer empty.Close()
@@ -172,13 +172,13 @@ func TestRequestLeavesASlowFirstForkForAPeer(t *testing.T) {
 
 				spec := manifest.NewCloned("checkout")
 				slow := dispatch.New(&dispatch.Node{
-					Room: dispatch.NewRoom(1), Automatic: true, Changed: func() {}, Log: func(event.Event) {},
+					Room: dispatch.NewRoom(1), Automatic: true, Changed: func(string) {}, Log: func(event.Event) {},
 					Acquire: func(snapshot.ID) (*image.Image, func(), bool) { <-t.Context().Done(); return nil, nil, false },
 				}, spec.Name)
 				defer slow.Close()
 				slow.SetSource(snapshot.ID{}, &dispatch.Source{Function: spec, Whole: true})
 				slow.SetRights([]quota.Parcel{{Count: 1}})
-				f := New("entry", peers, func() {}, Options{}).Add(spec, slow, 0)
+				f := New("entry", peers, func(string) {}, Options{}).Add(spec, slow, 0)
 				table := &route.Table{}
 				if peerServes {
 					table.Peers = []route.Peer{{Node: "peer", Weight: 1}}

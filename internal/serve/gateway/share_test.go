@@ -223,7 +223,7 @@ func (b *backedUp) Backlog(string) int { return b.bytes }
 
 func TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther(t *testing.T) {
 	spec, invoked, link := manifest.NewCloned("f"), make(chan invocation), &backedUp{Peers: mesh.New(mesh.Config{}), owed: map[uint64]bool{}}
-	g := New("peer", link, func() {}, Options{})
+	g := New("peer", link, func(string) {}, Options{})
 	g.Add(spec, puppetPool(t, spec, smallImage(t), 1, invoked), 0)
 	defer close(invoked)
 	const bot, buyer = "10.0.0.1:1", "10.0.0.2:1"

@@ -138,14 +138,14 @@ func newPlannedFleet(t *testing.T, img *image.Image, l layout) *plannedFleet {
 	for rank, rights := range l.rights {
 		name := fmt.Sprint("n", rank)
 		pool := dispatch.New(&dispatch.Node{
-			Runtime: sleeper{fleet: p}, Room: dispatch.NewRoom(room), Automatic: true, Changed: func() {}, Log: func(event.Event) {},
+			Runtime: sleeper{fleet: p}, Room: dispatch.NewRoom(room), Automatic: true, Changed: func(string) {}, Log: func(event.Event) {},
 			Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 		}, "f")
 		t.Cleanup(pool.Close)
 		source := &dispatch.Source{Function: spec, Whole: true, Concurrency: 1, CostlyForks: true, Cold: l.cold, StartTime: l.start}
 		pool.SetSource(snapshot.ID{}, source)
 		pool.SetRights([]quota.Parcel{{Count: rights}})
-		p.gateways[name] = New(name, p, func() {}, Options{})
+		p.gateways[name] = New(name, p, func(string) {}, Options{})
 		p.functions = append(p.functions, p.gateways[name].Add(spec, pool, fleet.Rank(name)))
 		agents[name] = agent.New(name, fleet, plan.Default{}, rand.New(rand.NewPCG(1, uint64(rank))))
 		agents[name].SetFunctions([]*plan.Function{fn})

@@ -123,7 +123,7 @@ func newStreamShop(t *testing.T, forwarded bool, options Options) *streamShop {
 	spec.Deadline, spec.Runtime, spec.Concurrency = time.Hour, manifest.RuntimeProcess, 200
 	s := &streamShop{feeds: make(chan *feed, 1000)}
 	pool := dispatch.New(&dispatch.Node{
-		Runtime: streamer{feeds: s.feeds}, Room: dispatch.NewRoom(1), Changed: func() {}, Log: func(event.Event) {},
+		Runtime: streamer{feeds: s.feeds}, Room: dispatch.NewRoom(1), Changed: func(string) {}, Log: func(event.Event) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 	}, spec.Name)
 	t.Cleanup(pool.Close)
@@ -132,13 +132,13 @@ func newStreamShop(t *testing.T, forwarded bool, options Options) *streamShop {
 	pool.SetTarget(1)
 	await(t, "the instance is ready", func() bool { return pool.Status().Ready == 1 })
 
-	s.serving = New("peer", mesh.New(mesh.Config{}), func() {}, options)
+	s.serving = New("peer", mesh.New(mesh.Config{}), func(string) {}, options)
 	s.entry, s.front = s.serving, s.serving.Add(spec, pool, 0)
 	if forwarded {
 		var hangUp func()
 		s.peers, hangUp = linkTo(mesh.New(mesh.Config{Exchange: s.serving.ExchangePeer}))
 		t.Cleanup(func() { go hangUp() })
-		s.entry = New("entry", alwaysUsable{s.peers}, func() {}, options)
+		s.entry = New("entry", alwaysUsable{s.peers}, func(string) {}, options)
 		s.front = s.entry.Add(spec, dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name), 0)
 		s.front.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		await(t, "the peer is connected", func() bool { return s.peers.Usable("peer") })
