@@ -252,7 +252,7 @@ func (n *node) otherMembers() (names []string) {
 func (n *node) possibleHolders(id snapshot.ID) []string {
 	view := n.catalog.View()
 	var stored, near, publishers, far []string
-	for _, fn := range view.Functions {
+	for _, fn := range view.Owners(id) {
 		for _, publication := range fn.History() {
 			if publication.Snapshot == id {
 				stored = publication.Stored

@@ -33,6 +33,7 @@ type cache struct {
 	fleet, rights section
 	members       table[Member]
 	functions     table[Function]
+	histories     histories
 	scaleOuts     table[ScaleOut]
 	secrets       table[Secret]
 	firstHand     []mark // the last command that etcd showed, if a peer's copy has been loaded since
@@ -46,6 +47,7 @@ type section struct {
 	// changedAt is the revision of the last change. Every watch of the range gets as
 	// far as that, which cannot be said of a revision at which it was merely read.
 	changedAt int64
+	dirty     bool // since the last view
 	records   map[string]*mvccpb.KeyValue
 }
 
@@ -64,6 +66,7 @@ func newCache(node, holder string, log *slog.Logger, evict func(error)) *cache {
 		rights:    section{prefix: rightsPrefix(node), records: map[string]*mvccpb.KeyValue{}},
 		members:   table[Member]{rows: map[string]Member{}},
 		functions: table[Function]{rows: map[string]Function{}, dirty: true},
+		histories: histories{},
 		secrets:   table[Secret]{rows: map[string]Secret{}},
 		scaleOuts: table[ScaleOut]{rows: map[string]ScaleOut{}, dirty: true},
 	}
@@ -137,11 +140,13 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 	if s.records[key] = record; record == nil {
 		delete(s.records, key)
 	}
+	s.dirty = true
 	var err error
 	if name, ok := strings.CutPrefix(key, membersPrefix); ok {
 		err = c.members.set(name, record, decodeJSON[Member])
 	} else if name, ok := strings.CutPrefix(key, functionsPrefix); ok {
 		err = c.functions.set(name, record, decodeFunction)
+		c.histories.note(name, c.functions.rows)
 	} else if id, ok := strings.CutPrefix(key, scaleOutsPrefix); ok {
 		err = c.setScaleOut(id, record)
 	} else if name, ok := strings.CutPrefix(key, secretsPrefix); ok {
@@ -209,6 +214,7 @@ func (c *cache) build() *View {
 	}
 	if c.functions.dirty {
 		view.Functions, view.Deleted = splitDeleted(c.functions.rows)
+		view.owners = c.histories.owners()
 	}
 	if c.scaleOuts.dirty {
 		view.ScaleOuts = maps.Clone(c.scaleOuts.rows)
@@ -217,7 +223,9 @@ func (c *cache) build() *View {
 		view.Secrets = maps.Clone(c.secrets.rows)
 	}
 	c.members.dirty, c.functions.dirty, c.scaleOuts.dirty, c.secrets.dirty = false, false, false, false
-	view.Parcels = decodeParcels(slices.Collect(maps.Values(c.rights.records)))
+	if c.rights.dirty {
+		view.Parcels, c.rights.dirty = decodeParcels(slices.Collect(maps.Values(c.rights.records))), false
+	}
 	c.last = view
 	c.built.Store(&view)
 	return &view

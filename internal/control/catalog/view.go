@@ -1,5 +1,7 @@
 package catalog
 
+import "github.com/forktree/forktree/internal/memory/snapshot"
+
 // A View is the catalog as one node knew it at one moment. It is immutable.
 //
 // Parcels and the rest arrive separately, so a parcel may show a moment before
@@ -15,7 +17,8 @@ type View struct {
 	Secrets   map[string]Secret    // by name
 	Parcels   []Parcel             // this node's own, sorted by function and ID
 
-	stale chan struct{}
+	owners map[snapshot.ID][]string
+	stale  chan struct{}
 }
 
 // Stale is closed when there is a newer view.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -45,6 +46,9 @@ type Limiter struct {
 
 // A host exists for as long as the node may hold or want one of its permits.
 type host struct {
+	view   *catalog.View // that lowest was found in
+	lowest int
+
 	name    string
 	limit   int
 	usable  int             // permits below limit that the catalog surely has down to this node
@@ -98,17 +102,26 @@ func (l *Limiter) host(name string) *host {
 	return l.hosts[name]
 }
 
+// lowestLimit goes through the functions once for each view. It needs the lock.
+func (h *host) lowestLimit(view *catalog.View) int {
+	if h.view != view {
+		h.view, h.lowest = view, math.MaxInt
+		for _, fn := range view.Functions {
+			if limit := limitOf(fn, h.name); limit > 0 {
+				h.lowest = min(h.lowest, limit)
+			}
+		}
+	}
+	return h.lowest
+}
+
 // Acquire waits for a permit until ctx ends. Call release once the connection is closed.
 // A lower limit that any function in the catalog has for the host takes the place of the caller's.
 func (l *Limiter) Acquire(ctx context.Context, name string, limit int) (release func(), err error) {
-	for _, fn := range l.catalog.View().Functions {
-		if lower := limitOf(fn, name); lower > 0 {
-			limit = min(limit, lower)
-		}
-	}
 	granted, began := make(chan struct{}), time.Now()
 	l.mu.Lock()
 	h := l.host(name)
+	limit = min(limit, h.lowestLimit(l.catalog.View()))
 	if limit < h.limit {
 		h.usable = 0 // their numbers may be too high now
 	}

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -152,7 +151,7 @@ func (p *Publisher) Run(ctx context.Context) {
 // Store returns once this node has a verified copy synced to disk, fetched
 // from sources if need be. The copy is safe from collection for a good while.
 func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []string) error {
-	if referred(maps.Values(p.config.Catalog.View().Functions))[m.ID()] {
+	if referred(slices.Values(p.config.Catalog.View().Owners(m.ID())))[m.ID()] {
 		p.config.Step(StepMoving)
 	}
 	p.config.Step(StepAsked)

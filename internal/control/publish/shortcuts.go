@@ -20,10 +20,8 @@ func Shortcuts(view *catalog.View, node string, id snapshot.ID, unpublished []sn
 	for _, m := range unpublished {
 		s.Patches = append(s.Patches, depot.Patch{Manifest: m})
 	}
-	var foreign []catalog.Revision
-	for _, fn := range view.Functions {
+	for _, fn := range view.Owners(id) {
 		if _, own := fn.RevisionOf(id); !own {
-			foreign = append(foreign, fn.Revisions()...)
 			continue
 		}
 		for _, r := range fn.Revisions() {
@@ -41,14 +39,30 @@ func Shortcuts(view *catalog.View, node string, id snapshot.ID, unpublished []sn
 		}
 	}
 	slices.SortFunc(s.Patches, func(a, b depot.Patch) int { return cmp.Compare(a.Manifest.WireBytes, b.Manifest.WireBytes) })
-	for _, r := range foreign {
-		for _, patch := range s.Patches {
-			for _, chunks := range r.Snapshot.CommonLayers(r.List(), patch.Manifest) {
-				s.Shares = append(s.Shares, depot.Share{ID: r.Snapshot.ID(), Chunks: chunks})
+	if len(s.Patches) > 0 {
+		s.Shares = append(s.Shares, foreignLayers(view, id, s.Patches)...)
+	}
+	return s
+}
+
+func foreignLayers(view *catalog.View, id snapshot.ID, patches []depot.Patch) (shares []depot.Share) {
+	own := map[string]bool{}
+	for _, fn := range view.Owners(id) {
+		_, own[fn.Spec.Name] = fn.RevisionOf(id)
+	}
+	for name, fn := range view.Functions {
+		if own[name] {
+			continue
+		}
+		for _, r := range fn.Revisions() {
+			for _, patch := range patches {
+				for _, chunks := range r.Snapshot.CommonLayers(r.List(), patch.Manifest) {
+					shares = append(shares, depot.Share{ID: r.Snapshot.ID(), Chunks: chunks})
+				}
 			}
 		}
 	}
-	return s
+	return shares
 }
 
 // nearestFirst begins with those of the others that are in the node's site, and leaves the node out.

@@ -32,7 +32,7 @@ func TestFunctionsShareNoChunkOutsideTheLayersThatBothHave(t *testing.T) {
 	shop := view.Functions["shop"].Snapshot.ID()
 	for name, want := range map[string][]depot.Share{"same-base": {{ID: shop, Chunks: snapshot.Range{First: 2, End: 5}}}, "no-image": nil} {
 		id := view.Functions[name].Snapshot.ID()
-		foreign := slices.DeleteFunc(Shortcuts(view, "a1", id, nil).Shares, func(s depot.Share) bool { return s.ID == id })
+		foreign := slices.DeleteFunc(Shortcuts(catalog.ViewOf(view.Functions), "a1", id, nil).Shares, func(s depot.Share) bool { return s.ID == id })
 		if !slices.Equal(foreign, want) {
 			t.Errorf("%s may reuse %v, want %v", name, foreign, want)
 		}

@@ -11,7 +11,6 @@ package standby
 
 import (
 	"cmp"
-	"slices"
 )
 
 // DefaultMB is a node's standby memory unless it is told otherwise, and DefaultCacheMB its disk cache.
@@ -163,21 +162,16 @@ func (s Site) Worths() [][]float64 {
 // records in Holds those that it accepts. A function whose copy it turns down is
 // not offered again. A node fills one image at a time.
 func (s Site) Improve(start func(Copy) bool) {
-	passed := make([]bool, len(s.Functions))
-	for {
-		best := s.bestOffer(passed)
-		if best.worth == 0 {
-			return
-		}
+	search := newSearch(s)
+	waiting := search.allOffers()
+	for len(waiting) > 0 {
+		best := waiting[0]
 		if !start(best.Copy) {
-			passed[best.Function] = true
+			waiting = search.next(waiting[1:])
 			continue
 		}
-		holds := s.Nodes[best.Node].Holds
-		for _, victim := range best.Displaces {
-			holds[victim] = Lacks
-		}
-		holds[best.Function] = Filling
+		search.accept(best.Copy)
+		waiting = search.next(waiting)
 	}
 }
 
@@ -187,42 +181,19 @@ type offer struct {
 	worth, loss float64
 	twice       bool    // the node has the image in its other tier
 	crowding    float64 // see Site.crowding
+	after       int     // copies that had been accepted when it was made
 }
 
-func (o offer) betterThan(other offer) bool {
-	switch {
-	case o.worth != other.worth:
-		return o.worth > other.worth
-	case o.loss != other.loss:
-		return o.loss < other.loss
-	case o.twice != other.twice:
-		return other.twice
+func compareOffers(a, b offer) int {
+	if a.worth != b.worth || a.loss != b.loss {
+		return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(a.loss, b.loss))
 	}
-	return o.crowding < other.crowding
-}
-
-func (s Site) bestOffer(passed []bool) (best offer) {
-	supplies := s.supplies()
-	for i, n := range s.Nodes {
-		if n.Room == 0 || n.Limit == 0 || slices.Contains(n.Holds, Filling) {
-			continue
-		}
-		crowding := s.crowding(supplies, n)
-		for f, fn := range s.Functions {
-			if passed[f] || n.Holds[f] != Lacks {
-				continue
-			}
-			worth := s.worth(supplies, f, n)
-			victims, loss, fits := s.makeRoom(supplies, n, fn.Bytes, worth)
-			if s.Settled && len(victims) > 0 && supplies[f].onDisk > 0 {
-				continue
-			}
-			if o := (offer{Copy{f, i, victims}, worth, loss, n.holdsInOther(f), crowding}); fits && o.betterThan(best) {
-				best = o
-			}
-		}
+	if a.twice != b.twice && a.twice {
+		return 1
+	} else if a.twice != b.twice {
+		return -1
 	}
-	return best
+	return cmp.Or(cmp.Compare(a.crowding, b.crowding), a.Node-b.Node, a.Function-b.Function)
 }
 
 // crowding is the share of its room that a node would be asked for if all its functions rose together.
@@ -234,32 +205,4 @@ func (s Site) crowding(supplies []supply, n Node) float64 {
 		}
 	}
 	return instances / float64(n.Room)
-}
-
-// makeRoom returns the images that a new one of that worth would displace, and what
-// they are worth together.
-func (s Site) makeRoom(supplies []supply, n Node, bytes int64, worth float64) (victims []int, loss float64, fits bool) {
-	free := n.Limit
-	var idle []int
-	for f, holding := range n.Holds {
-		if holding == Idle {
-			idle = append(idle, f)
-		}
-		if holding == Idle || holding == Pressing {
-			free -= s.Functions[f].Bytes
-		}
-	}
-	slices.SortStableFunc(idle, func(a, b int) int { return cmp.Compare(s.worth(supplies, a, n), s.worth(supplies, b, n)) })
-	for _, f := range idle {
-		if free >= bytes {
-			break
-		}
-		lost := s.worth(supplies, f, n)
-		if lost*margin > worth {
-			return nil, 0, false
-		}
-		victims, free, loss = append(victims, f), free+s.Functions[f].Bytes, loss+lost*float64(s.Functions[f].Bytes)
-	}
-	// Each exchange raises the site's total, so exchanges come to an end.
-	return victims, loss, free >= bytes && loss*margin <= worth*float64(bytes)
 }
