@@ -87,14 +87,16 @@ func besideIdle(b *testing.B, count int, kind func(name string) manifest.Functio
 
 func idleName(i int) string { return fmt.Sprintf("idle-%04d", i) }
 
-// deployIdle has each node deploy its share, one function after another. No two have the same snapshot.
+// deployIdle has each node deploy its share, three functions at a time. No two have the same snapshot.
 func deployIdle(b *testing.B, cluster *local.Cluster, count int, kind func(name string) manifest.Function) {
 	began := time.Now()
 	var deploys sync.WaitGroup
-	for first, node := range cluster.Nodes {
+	atOnce := 3 * len(cluster.Nodes)
+	for first := range atOnce {
 		deploys.Go(func() {
+			node := cluster.Nodes[first%len(cluster.Nodes)]
 			api := client.New(cluster.APIToken(), node.ControlURL())
-			for i := first; i < count && !b.Failed(); i += len(cluster.Nodes) {
+			for i := first; i < count && !b.Failed(); i += atOnce {
 				module, err := wasmtime.Wat2Wasm(strings.Replace(nothing, "(data", fmt.Sprintf(`(data (i32.const 60000) "%d") (data`, i), 1))
 				if err == nil {
 					_, err = api.Deploy(b.Context(), kind(idleName(i)), module, nil)
