@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/control/api"
@@ -65,13 +64,9 @@ func (n *node) awaitRequests(ctx context.Context, front *gateway.Server) {
 // finishInstances gives their grace to the instances that a drain has left, as
 // it does when no other node can take over.
 func (n *node) finishInstances() {
-	var pools sync.WaitGroup
-	for _, f := range *n.loop.functions.Load() {
-		pools.Go(f.pool.Shutdown)
-	}
 	finished := make(chan struct{})
 	go func() {
-		pools.Wait()
+		n.shutDownPools()
 		close(finished)
 	}()
 	select {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/chain"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 const traceID = "4bf92f3577b34da6a3ce929d0e0e4736"
@@ -78,5 +80,74 @@ func TestCallsKeepTheContractForClones(t *testing.T) {
 
 		checkout.Env["EVERY_SECOND"] = "to=pricing"
 		refused(checkout, "background_hosts")
+	})
+}
+
+func TestCyclesEndInAnError(t *testing.T) {
+	inBothRuntimes(t, []int{2}, func(t *testing.T, s *shop) {
+		ends := func(l *link, code string) {
+			t.Helper()
+			if !strings.HasSuffix(l.path(), " "+code) {
+				t.Errorf("want %s, got %q", code, l.path())
+			}
+		}
+		wide := s.function("wide", "wide")
+		wide.Concurrency, wide.Quota = 2*chain.MaxDepth, 1
+		s.deploy(wide)
+		s.expect(s.ask("wide", "to=wide&loop=1&forward=1", nil), strings.Repeat("wide ", chain.MaxDepth+1)+"call_too_deep")
+
+		// With no header to go by, the calls take every lane, and then wait for each other.
+		ping, pong := s.function("ping", "pong"), s.function("pong", "ping")
+		ping.Concurrency, ping.Quota = 4, 1
+		pong.Concurrency, pong.Quota, pong.Deadline = 2, 1, time.Second
+		s.deploy(ping)
+		s.deploy(pong)
+		ends(s.ask("ping", "to=pong,ping&loop=1", nil), "overloaded")
+		clustertest.Eventually(t, func() error { return s.check("ping", "to=pong,ping", "ping pong ping") })
+	})
+}
+
+func TestACallEndsWithItsCallersTime(t *testing.T) {
+	inBothRuntimes(t, []int{2}, func(t *testing.T, s *shop) {
+		checkout := s.function("checkout", "pricing")
+		checkout.Deadline, checkout.Timeout = 5*time.Second, 5*time.Second
+		for i, fn := range []manifest.Function{s.function("rates"), s.function("pricing", "rates"), checkout} {
+			fn.Quota = 1
+			s.deploy(fn)
+			s.place(fn.Name, s.Nodes[i%2].Name)
+		}
+		host := s.newStop("never")
+		s.ask("checkout", "to=pricing,rates&last="+host.url, nil)
+		await(t, "the last function's call", host.arrived)
+		select {
+		case <-host.gaveUp:
+		case <-time.After(40 * time.Second): // before its own timeout could tell it
+			t.Error("the last function still works for a caller that has timed out")
+		}
+	})
+}
+
+func TestCallersFinishTheirWorkAsTheirNodesStop(t *testing.T) {
+	inBothRuntimes(t, []int{2}, func(t *testing.T, s *shop) {
+		receipts := s.newStop("receipts")
+		receipts.open()
+		ledger, checkout := s.function("ledger"), s.function("checkout", "ledger")
+		checkout.Env["AT_END"] = "to=ledger&last=" + receipts.url
+		for _, fn := range []manifest.Function{ledger, checkout} {
+			fn.Quota, fn.Min = 2, 2
+			s.deploy(fn)
+			s.place(fn.Name, "s0-n0", "s0-n1")
+		}
+		for _, name := range []string{"s0-n1", "s0-n0"} { // the first is drained, and the last has no successor
+			for len(receipts.arrived) > 0 {
+				<-receipts.arrived
+			}
+			if err := s.Node(name).Stop(patience); err != nil {
+				t.Fatal(err)
+			}
+			if len(receipts.arrived) == 0 {
+				t.Errorf("the last call of the instance on %s was lost", name)
+			}
+		}
 	})
 }

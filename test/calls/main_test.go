@@ -98,7 +98,7 @@ func (s *shop) function(name string, calls ...string) manifest.Function {
 		s.t.Fatal(err)
 	}
 	fn.Name, fn.Calls, fn.Env = name, calls, map[string]string{"NAME": name}
-	fn.Deadline, fn.Timeout, fn.Concurrency = 30*time.Second, time.Minute, 1
+	fn.Deadline, fn.Timeout, fn.Concurrency, fn.Min = 30*time.Second, time.Minute, 1, 0
 	fn.AllowHosts = []string{s.host.Listener.Addr().String()}
 	return fn
 }
@@ -216,4 +216,11 @@ func (s *shop) askLater(function, query string, header http.Header) <-chan *link
 	answer := make(chan *link, 1)
 	go func() { answer <- s.ask(function, query, header) }()
 	return answer
+}
+
+func (s *shop) check(function, query, path string) error {
+	if l := s.ask(function, query, nil); l.path() != path {
+		return fmt.Errorf("the request went %q, not %q: %v", l.path(), path, l)
+	}
+	return nil
 }

@@ -10,20 +10,30 @@ const MaxDepth = 16
 // Unhurried is the time left to work that no request waits for.
 const Unhurried = 24 * time.Hour
 
+// StartPatience is how long a start's call may wait for an instance. To refuse it would fail a deploy, or a clone just when it is needed.
+const StartPatience = 30 * time.Second
+
 // Terms are what a request passes on to its calls.
 type Terms struct {
 	Priority int           // of the function that the client asked
 	Depth    int           // 0 for a client's request
 	Left     time.Duration // until a caller's timeout, after which nobody waits for the answer
+	Starting bool          // it is part of an instance's start or of a warm-up, and no client's
 }
+
+// A Rank is a request's claim on a place in a function's queue. The zero value is that of the function's own clients.
+type Rank struct{ priority, depth int }
+
+// RankAt returns the call's rank at a function of the given priority.
+func (t Terms) RankAt(priority int) Rank { return Rank{t.Priority - priority, t.Depth} }
 
 // Before reports whether a request goes ahead of one that is already queued.
 // Within a priority, work that has begun comes before new work, and the further on the sooner.
-func (t Terms) Before(queued Terms) bool {
-	if t.Priority != queued.Priority {
-		return t.Priority > queued.Priority
+func (r Rank) Before(queued Rank) bool {
+	if r.priority != queued.priority {
+		return r.priority > queued.priority
 	}
-	return t.Depth > queued.Depth
+	return r.depth > queued.depth
 }
 
 // Inherit returns the terms of a call that one of these requests has made. There must be at least one.
@@ -31,7 +41,8 @@ func (t Terms) Before(queued Terms) bool {
 func Inherit(requests ...Terms) Terms {
 	t := requests[0]
 	for _, other := range requests[1:] {
-		t = Terms{Priority: max(t.Priority, other.Priority), Depth: min(t.Depth, other.Depth), Left: max(t.Left, other.Left)}
+		t.Priority, t.Depth, t.Left = max(t.Priority, other.Priority), min(t.Depth, other.Depth), max(t.Left, other.Left)
+		t.Starting = t.Starting && other.Starting
 	}
 	t.Depth++
 	return t
@@ -54,6 +65,8 @@ func (t Terms) Admit(deadline time.Duration) (budget time.Duration, v Verdict) {
 		return 0, TooDeep
 	case t.Left <= 0:
 		return 0, OutOfTime
+	case t.Starting:
+		deadline = max(deadline, StartPatience)
 	}
 	return min(deadline, t.Left), Admitted
 }

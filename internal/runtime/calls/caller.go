@@ -24,8 +24,9 @@ type Caller struct {
 	timeout  time.Duration
 	calling  atomic.Int64
 
-	mu   sync.Mutex
-	open []*Request
+	mu          sync.Mutex
+	open        []*Request
+	startsUntil time.Time // or until its first request from a gateway
 }
 
 var lastSerial atomic.Uint64
@@ -35,7 +36,10 @@ func (l *Listener) NewCaller(fn manifest.Function) *Caller {
 	if len(fn.Calls) == 0 {
 		return nil
 	}
-	return &Caller{Function: fn.Name, Serial: lastSerial.Add(1), gateway: l, callees: fn.Calls, priority: fn.Priority, timeout: fn.Timeout}
+	return &Caller{
+		Function: fn.Name, Serial: lastSerial.Add(1), gateway: l, callees: fn.Calls, priority: fn.Priority, timeout: fn.Timeout,
+		startsUntil: time.Now().Add(fn.WarmupTimeout),
+	}
 }
 
 // MayCall goes by the instance's own revision. The caller may be nil.
@@ -56,7 +60,7 @@ type Origin struct {
 type Request struct {
 	Origin
 	caller    *Caller
-	id        []byte
+	id        []byte // nil for the node's own: a sample, a hook or a probe
 	sample    bool
 	inherited timedTerms // zero unless it is a call itself
 	began     time.Time
@@ -96,6 +100,9 @@ func (r *Request) Begin() {
 	r.caller.mu.Lock()
 	defer r.caller.mu.Unlock()
 	r.began = time.Now()
+	if r.id != nil {
+		r.caller.startsUntil = time.Time{}
+	}
 	r.caller.open = append(r.caller.open, r)
 }
 
@@ -118,10 +125,10 @@ func (r *Request) terms(now time.Time, ownPriority int) chain.Terms {
 		left -= now.Sub(r.began)
 	}
 	if r.inherited.Depth == 0 {
-		return chain.Terms{Priority: ownPriority, Left: left}
+		return chain.Terms{Priority: ownPriority, Left: left, Starting: r.id == nil}
 	}
 	t := r.inherited.asOf(now)
-	if r.untimed || left < t.Left {
+	if left < t.Left || r.untimed && t.Left <= 0 { // a stream may outlast its caller's timeout, which ends with the answer's head
 		t.Left = left
 	}
 	return t
@@ -170,7 +177,7 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	}
 	switch len(requests) {
 	case 0: // a start, a hook or a timer
-		terms = append(terms, chain.Terms{Priority: *priority, Left: chain.Unhurried})
+		terms = append(terms, chain.Terms{Priority: *priority, Left: chain.Unhurried, Starting: now.Before(c.startsUntil)})
 	case 1:
 		made.Origin = requests[0].Origin
 	}
@@ -208,6 +215,9 @@ func traceOf(traceparent []byte) []byte {
 	}
 	return traceparent[from:to]
 }
+
+// ForRequest reports whether a client or another function waits for the call, as far as the node can tell.
+func (c Call) ForRequest() bool { return c.last != nil && !c.Terms.Starting }
 
 // Abandoned is for when the call's time is up. It reports whether the request that made it has run out of time,
 // where it might have been answered and left the call to finish.

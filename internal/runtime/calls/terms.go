@@ -16,6 +16,7 @@ const (
 	DepthHeader    = "Forktree-Call-Depth"
 	PriorityHeader = "Forktree-Priority"
 	TimeLeftHeader = "Forktree-Time-Left-Ms"
+	startingHeader = "Forktree-Caller-Starting"
 )
 
 // The gateway writes these on any request.
@@ -31,6 +32,9 @@ func AddTerms(request *abi.Builder, caller string, t chain.Terms) {
 	request.AddField([]byte(DepthHeader), strconv.AppendInt(digits[:0], int64(t.Depth), 10))
 	request.AddField([]byte(PriorityHeader), strconv.AppendInt(digits[:0], int64(t.Priority), 10))
 	request.AddField([]byte(TimeLeftHeader), strconv.AppendInt(digits[:0], t.Left.Milliseconds(), 10))
+	if t.Starting {
+		request.AddField([]byte(startingHeader), []byte("1"))
+	}
 }
 
 // ReadTerms is the reverse, and reports false for a client's request.
@@ -43,7 +47,8 @@ func ReadTerms(request []byte) (t chain.Terms, isCall bool) {
 		return n
 	}
 	left := time.Duration(number(TimeLeftHeader)) * time.Millisecond
-	return chain.Terms{Priority: number(PriorityHeader), Depth: number(DepthHeader), Left: left}, true
+	starting := abi.RequestField(request, []byte(startingHeader)) != nil
+	return chain.Terms{Priority: number(PriorityHeader), Depth: number(DepthHeader), Left: left, Starting: starting}, true
 }
 
 type termsKey struct{}
@@ -51,7 +56,8 @@ type termsKey struct{}
 // timedTerms are terms as they were at some moment.
 type timedTerms struct {
 	chain.Terms
-	at time.Time
+	at   time.Time
+	rank chain.Rank
 }
 
 func (t timedTerms) asOf(now time.Time) chain.Terms {
@@ -59,16 +65,13 @@ func (t timedTerms) asOf(now time.Time) chain.Terms {
 	return t.Terms
 }
 
-// WithTerms marks a request's context as a call's.
-func WithTerms(ctx context.Context, t chain.Terms) context.Context {
-	return context.WithValue(ctx, termsKey{}, timedTerms{t, time.Now()})
+// WithTerms marks a request's context as that of a call to a function of the given priority.
+func WithTerms(ctx context.Context, t chain.Terms, priority int) context.Context {
+	return context.WithValue(ctx, termsKey{}, timedTerms{t, time.Now(), t.RankAt(priority)})
 }
 
-// TermsOf returns a call's terms as they are now, and false for any other request.
-func TermsOf(ctx context.Context) (_ chain.Terms, isCall bool) {
-	t, isCall := ctx.Value(termsKey{}).(timedTerms)
-	if !isCall {
-		return chain.Terms{}, false
-	}
-	return t.asOf(time.Now()), true
+// TermsOf returns what WithTerms was given, and the rank that follows. Both are zero for a client's request.
+func TermsOf(ctx context.Context) (chain.Terms, chain.Rank) {
+	t, _ := ctx.Value(termsKey{}).(timedTerms)
+	return t.Terms, t.rank
 }

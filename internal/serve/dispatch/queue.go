@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/sys/panics"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -34,6 +36,7 @@ var errPanicked = errors.New("the node failed on a request")
 
 type waiter struct {
 	since   time.Time
+	rank    chain.Rank
 	granted chan *instance // nil means ErrRecheck
 	place   *list.Element  // nil once it has left the queue
 }
@@ -120,7 +123,7 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst []byte, c call, 
 		answer, took, err = in.invoke(ctx, dst, c)
 	}
 	occupied := errors.Is(err, runtime.ErrOccupied)
-	if !occupied && err != ErrNotIdempotent && !errors.Is(err, runtime.ErrNotStarted) {
+	if !occupied && err != ErrNotIdempotent && !errors.Is(err, runtime.ErrNotStarted) && !forStart(ctx) {
 		p.executed.Add(1)
 	}
 	if s == nil && answer.Body != nil {
@@ -254,14 +257,14 @@ func (p *Pool) Recheck() {
 }
 
 // enqueue returns a free instance, or else a place in the queue, or neither if that is full.
-func (p *Pool) enqueue() (*instance, *waiter) {
+func (p *Pool) enqueue(rank chain.Rank) (*instance, *waiter) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if in := p.takeIdle(); in != nil || p.queue.Len() >= maxQueue {
+	if in := p.takeIdle(); in != nil || !p.makeRoom(rank) {
 		return in, nil
 	}
-	w := &waiter{since: time.Now(), granted: make(chan *instance, 1)}
-	w.place = p.queue.PushBack(w)
+	w := &waiter{since: time.Now(), rank: rank, granted: make(chan *instance, 1)}
+	p.insert(w)
 	waits := false
 	defer func() { // after a panic nobody would be there to take an instance
 		if !waits && w.place != nil {
@@ -274,7 +277,8 @@ func (p *Pool) enqueue() (*instance, *waiter) {
 }
 
 func (p *Pool) acquire(ctx context.Context, startBy time.Time) (*instance, error) {
-	in, w := p.enqueue()
+	_, rank := calls.TermsOf(ctx)
+	in, w := p.enqueue(rank)
 	if in != nil {
 		return in, nil
 	} else if w == nil {

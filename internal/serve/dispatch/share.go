@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/runtime/calls"
 )
 
 // ErrOverShare means that the node is overloaded, and that the client has had its
@@ -21,11 +22,12 @@ type Prospect struct {
 }
 
 // ProspectFor is Outlook for a client's request.
-func (p *Pool) ProspectFor(client fair.Client) (o Prospect) {
+func (p *Pool) ProspectFor(ctx context.Context, client fair.Client) (o Prospect) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.makeWayFor(client)
-	state := p.state()
+	_, rank := calls.TermsOf(ctx)
+	state := p.state().Passing(p.behind(rank))
 	o.Wait, o.Service = p.outlook(state)
 	o.Standing, o.Stranded, o.Grows = p.sizer.Standing(state), p.sizer.Stranded(state), p.sizer.Grows(state)
 	o.Doubt = p.sizer.Doubt(state)
@@ -33,7 +35,7 @@ func (p *Pool) ProspectFor(client fair.Client) (o Prospect) {
 	if p.ready > 0 && o.Wait < pool.Never && !o.Grows {
 		q.Wait = o.Wait
 	}
-	o.Admitted = p.shares.Admits(time.Since(p.born), client, q)
+	o.Admitted = forStart(ctx) || p.shares.Admits(time.Since(p.born), client, q)
 	return o
 }
 

@@ -113,7 +113,7 @@ func inHall(t *testing.T, h hall, lanes, rights int, test func(*testing.T, *hall
 
 func (h *hall) try(client fair.Client, uri string, body exchange.Body) (Answer, error) {
 	request := exchange.Request{Head: abi.AppendRequest(nil, "GET", uri, "", nil, nil), Body: body, Length: exchange.UnknownLength}
-	if !h.pool.ProspectFor(client).Admitted {
+	if !h.pool.ProspectFor(context.Background(), client).Admitted {
 		return Answer{}, ErrOverShare
 	}
 	return h.pool.Exchange(h.t.Context(), client, nil, request, time.Now().Add(time.Second), false)

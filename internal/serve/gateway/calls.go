@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/peer/lobby"
 	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/rawio"
@@ -71,7 +73,7 @@ func admitCall(terms chain.Terms, deadline time.Duration) (time.Duration, *probl
 }
 
 // callContext gives a call's context its terms, and ends it as a hang-up would once the caller has run out of time.
-func (x *Exchange) callContext(ctx context.Context) (_ context.Context, end func()) {
+func (x *Exchange) callContext(ctx context.Context, priority int) (_ context.Context, end func()) {
 	made := x.call
 	if made == nil {
 		return ctx, func() {}
@@ -82,7 +84,7 @@ func (x *Exchange) callContext(ctx context.Context) (_ context.Context, end func
 			cancel()
 		}
 	})
-	return calls.WithTerms(ctx, made.Terms), func() {
+	return calls.WithTerms(ctx, made.Terms, priority), func() {
 		timer.Stop()
 		cancel()
 	}
@@ -114,8 +116,19 @@ func (x *Exchange) addCallFields(request *abi.Builder, requestID string) {
 	}
 	// A timer's call can pass for an open request's, so the function is told of no buyer's address, which it might act on.
 	request.AddField([]byte(abi.ClientAddrHeader), []byte("0.0.0.0:0"))
-	// Overload was shared out where the client came in, so each call counts as a client of its own.
-	request.AddField([]byte(clientKeyHeader), []byte(requestID))
+	request.AddField([]byte(clientKeyHeader), clientKeyOf(made.Origin, requestID))
+}
+
+// clientKeyOf makes a call count against the share of the client that it serves, so that none can take a function by way of another.
+// If that client is not known, the call counts as one of its own.
+func clientKeyOf(origin calls.Origin, requestID string) []byte {
+	if len(origin.ClientKey) > 0 {
+		return origin.ClientKey
+	}
+	if socket, err := netip.ParseAddrPort(string(origin.ClientAddr)); err == nil {
+		return lobby.Subscriber(socket.Addr()).AppendTo(nil)
+	}
+	return []byte(requestID)
 }
 
 // rawStream leaves a call's socket as it is, since its instance watches what passes.

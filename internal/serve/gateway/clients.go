@@ -92,10 +92,10 @@ func (f *Function) withinRateLimit(request []byte, limit int) bool {
 }
 
 // pause holds back a client that was refused for its own excess, and returns for how
-// long. It does not wait if the node is short of memory for clients.
+// long. It does not wait if the node is short of memory for clients, nor for a call, which holds its caller's instance.
 func (f *Function) pause(ctx context.Context, client fair.Client) time.Duration {
 	wait := f.reserveRefusal(client)
-	if wait > 0 && !f.gateway.budget.tight() {
+	if terms, _ := calls.TermsOf(ctx); wait > 0 && !f.gateway.budget.tight() && terms.Depth == 0 {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():

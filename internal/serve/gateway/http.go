@@ -172,7 +172,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	if x.upload == nil || x.upload.switched { // any other does so once it has been read
 		x.hangUp.beginRequest(x.in)
 	}
-	ctx, endCall := x.callContext(x.hangUp.ctx)
+	ctx, endCall := x.callContext(x.hangUp.ctx, spec.Priority)
 	defer endCall()
 	began := time.Now()
 	answer, trouble := f.place(ctx, x.response, x.outgoing(), route.Client, began.Add(budget), spec.Idempotent && x.upload == nil)

@@ -87,7 +87,7 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 	}
 	span := g.tracePeer(call.handOver)
 	if terms, isCall := calls.ReadTerms(call.request); isCall {
-		ctx = calls.WithTerms(ctx, terms)
+		ctx = calls.WithTerms(ctx, terms, f.spec.Load().Priority)
 	}
 	answer, trouble := f.place(ctx, dst, request, call.origin, time.Now().Add(call.budget), call.repeatable)
 	if call.wholeOnly && trouble == nil {

@@ -29,7 +29,7 @@ func (f *Function) place(
 	for tries := 0; tries < route.MaxForwards && !f.gateway.givenUp.Load(); tries++ {
 		var answer dispatch.Answer
 		var trouble *problem
-		switch choice, admitted := f.choose(client, origin, due, rerouted); {
+		switch choice, admitted := f.choose(ctx, client, origin, due, rerouted); {
 		case choice.Verdict == route.Forward:
 			reply := f.forward(ctx, choice, request, due, repeatable)
 			narrowed := reply.problem == overloaded && !route.OutOfTime(time.Until(due), f.spec.Load().Deadline, reply.wait)
@@ -113,8 +113,10 @@ func problemOf(err error) *problem {
 
 // choose routes a request. After a verdict of Forward the caller must call forward.
 // Any other verdict holds only if the client is admitted here.
-func (f *Function) choose(client fair.Client, origin route.Origin, due time.Time, rerouted bool) (_ route.Choice, admitted bool) {
-	here := f.pool.ProspectFor(client)
+func (f *Function) choose(
+	ctx context.Context, client fair.Client, origin route.Origin, due time.Time, rerouted bool,
+) (_ route.Choice, admitted bool) {
+	here := f.pool.ProspectFor(ctx, client)
 	if !here.Admitted {
 		here.Wait = pool.Never
 	} else if here.Wait == 0 {
