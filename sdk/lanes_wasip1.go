@@ -59,7 +59,7 @@ func (l *lane) serve() {
 		if host.Lanes() > 1 {
 			goruntime.SetGroup(l.number + 1)
 		}
-		l.response = handle(l.ctx, l.cancel, function.handler, l.request, l.response[:0])
+		l.response = handle(l.ctx, l.number, function.handler, l.request, l.response[:0])
 		l.respond(l.response)
 	}
 }

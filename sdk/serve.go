@@ -24,24 +24,27 @@ var baseContext = context.WithValue(context.Background(), http.ServerContextKey,
 type exchange struct {
 	request http.Request
 	header  http.Header
+	lane    int
 
-	mu       sync.Mutex
-	unread   []byte // of the request's body
-	closed   bool   // the body
-	ended    bool   // the handler has returned
-	status   int    // 0 until the header is written
-	response []byte // encoded, but for the length of its body
-	bodyAt   int
-	declared int64      // the Content-Length, or -1
-	writeBy  *time.Time // the write deadline, if there is one
-	hangUp   func()     // ends the request's context
-	stream   bool       // the response is an event stream, which is not passed on
+	mu        sync.Mutex
+	unread    []byte // of the request's body
+	closed    bool   // the body
+	status    int    // 0 until the header is written
+	response  []byte // encoded, but for the length of its body
+	bodyAt    int
+	declared  int64      // the Content-Length, or -1
+	writeBy   *time.Time // the write deadline, if there is one
+	written   int64      // of the body
+	announced []string   // the header's Trailer
+	streams   bool       // the head has been sent, and response holds only body
+	part      []byte     // the last that was sent
+	broken    error      // why nothing more can be written
 }
 
 // handle appends the answer to an encoded request to dst. It appends nothing
 // where net/http would break the connection.
-func handle(ctx context.Context, hangUp func(), handler http.Handler, encoded, dst []byte) (response []byte) {
-	x := &exchange{header: http.Header{}, response: dst, hangUp: hangUp}
+func handle(ctx context.Context, lane int, handler http.Handler, encoded, dst []byte) (response []byte) {
+	x := &exchange{header: http.Header{}, response: dst, lane: lane}
 	defer func() {
 		bug := recover()
 		if response = x.end(); bug != nil {
@@ -144,10 +147,13 @@ func (x *exchange) writeHeader(status int) {
 		header = header.Clone()
 		header.Set("Content-Type", "") // so that the gateway guesses none
 	}
-	if x.stream = abi.IsEventStream(header.Get("Content-Type")); x.stream {
-		x.hangUp() // or the handler would go on until its timeout
-		status = http.StatusNotImplemented
+	for key := range x.header {
+		if strings.HasPrefix(key, http.TrailerPrefix) {
+			header = header.Clone()
+			delete(header, key)
+		}
 	}
+	x.announced = header["Trailer"]
 	x.response = abi.AppendResponse(x.response, status, header, nil)
 	x.bodyAt = len(x.response)
 }
@@ -157,20 +163,16 @@ func (x *exchange) Write(data []byte) (int, error) {
 	defer x.mu.Unlock()
 	x.writeHeader(http.StatusOK)
 	switch {
-	case x.ended, x.stream:
-		return 0, io.ErrClosedPipe
+	case x.broken != nil:
+		return 0, x.broken
 	case len(data) == 0:
 	case !x.mayHaveBody():
 		return 0, http.ErrBodyNotAllowed
-	case x.declared >= 0 && int64(len(x.response)-x.bodyAt+len(data)) > x.declared:
+	case x.declared >= 0 && x.written+int64(len(data)) > x.declared:
 		return 0, http.ErrContentLength
 	}
-	x.response = append(x.response, data...)
-	return len(data), nil
+	return x.buffer(data)
 }
-
-// Flush fixes the header. The response still leaves whole.
-func (x *exchange) Flush() { x.WriteHeader(http.StatusOK) }
 
 // SetReadDeadline and EnableFullDuplex have nothing to do, since the body has arrived.
 func (x *exchange) SetReadDeadline(time.Time) error { return nil }
@@ -197,29 +199,20 @@ func (x *exchange) end() []byte {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.writeHeader(http.StatusOK)
-	response, written := x.response, len(x.response)-x.bodyAt
-	x.unread, x.response, x.closed, x.ended = nil, nil, true, true
-	switch {
-	case int64(written) < x.declared && x.mayHaveBody() && x.request.Method != http.MethodHead:
-		log.Printf("the handler declared a Content-Length of %d, and wrote %d bytes", x.declared, written)
+	defer func() { x.unread, x.response, x.part, x.closed, x.broken = nil, nil, nil, true, io.ErrClosedPipe }()
+	switch trailer := x.trailer(); {
+	case x.broken != nil:
+	case x.written < x.declared && x.mayHaveBody() && x.request.Method != http.MethodHead:
+		log.Printf("the handler declared a Content-Length of %d, and wrote %d bytes", x.declared, x.written)
 	case x.status > abi.MaxStatus:
 		log.Printf("the status %d cannot be passed on", x.status)
 	case x.isLate():
 		log.Print("the handler returned after its write deadline")
-	case x.hasTrailers():
-		log.Print("the handler set trailers, which cannot be passed on")
+	case x.streams || trailer != nil:
+		return x.lastPart(trailer)
 	default:
-		abi.SetBodyLength(response[:x.bodyAt], written)
-		return response
+		abi.SetBodyLength(x.response[:x.bodyAt], int(x.written))
+		return x.response
 	}
-	return response[:0]
-}
-
-func (x *exchange) hasTrailers() bool {
-	for name := range x.header {
-		if name == "Trailer" || strings.HasPrefix(name, http.TrailerPrefix) {
-			return true
-		}
-	}
-	return false
+	return x.response[:0]
 }

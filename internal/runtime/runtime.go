@@ -150,8 +150,8 @@ type Settler interface {
 type Pipeliner interface {
 	// InvokePipelined is Invoke for one more caller than lanes, and also says how long the
 	// request had the instance. If it has not begun within patience, it returns
-	// ErrOccupied.
-	InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
+	// ErrOccupied. The answer need not be whole, as with a Streamer.
+	InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) (_ exchange.Answer, took time.Duration, _ error)
 }
 
 // ErrBreaksContract matches an error from Warm that says the program was seen to break the rules for clones.

@@ -12,6 +12,7 @@ type Service uint32
 const (
 	ServiceHTTP Service = iota + 1
 	ServiceDatabase
+	ServicePart // a uint32 lane, and then the next part of its answer
 )
 
 // MaxOpenCalls bounds the calls of one guest that have not had their reply.

@@ -209,11 +209,11 @@ func errTooLong(limit int64) error {
 // errTrailers is for a caller that could only drop them. One may say that the body is not to be trusted.
 var errTrailers = errors.New("the response has trailers, which cannot be passed on")
 
-// readWhole is for a caller that takes no stream.
+// readWhole is for a caller that takes no stream. Of an event stream it gets only the head.
 func (r *http1Response) readWhole(dst []byte, limit int64) ([]byte, error) {
 	if r.endless() {
 		r.goesOn, r.unframed = false, false
-		return abi.AppendResponse(dst, http.StatusNotImplemented, http.Header{"Content-Type": {abi.EventStream}}, nil), nil
+		return r.appendHead(dst, true), nil
 	}
 	_, err := r.readBuffered()
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -14,12 +15,16 @@ var errNoResponse = fmt.Errorf("%w; `forktree logs` says why", runtime.ErrBadRes
 
 // Invoke waits for a lane that an overdue request holds, which has a limit of its own.
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
-	response, _, err := in.InvokePipelined(ctx, dst, request, math.MaxInt64)
-	return response, err
+	answer, took, err := in.InvokePipelined(ctx, dst, request, math.MaxInt64)
+	if err != nil {
+		return dst, err
+	}
+	return in.gather(answer, time.Now().Add(in.fn.Timeout-took))
 }
 
 // InvokePipelined implements runtime.Pipeliner. Every client's request takes this way.
-func (in *instance) InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
+func (in *instance) InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) (
+	exchange.Answer, time.Duration, error) {
 	r, err := in.run(ctx, dst, request, patience, in.fn.Timeout)
 	var took time.Duration
 	if r != nil {
@@ -34,15 +39,19 @@ func (in *instance) InvokePipelined(ctx context.Context, dst, request []byte, pa
 	case in.imageLost():
 		in.kill(errImageLost)
 		err = fmt.Errorf("%w: %w", runtime.ErrCrashed, errImageLost)
-	case len(r.response) == len(dst):
+	case r.head != nil:
+		answer, err := in.newStream(r, dst)
+		return answer, took, err
+	case len(r.response) == len(dst) || r.unwanted != nil: // the second is an end with no head
 		err = errNoResponse
 	default:
 		dst = r.response
 	}
-	return dst, took, err
+	return exchange.Answer{Head: dst}, took, err
 }
 
-// run sends a request and waits for its end. After runtime.ErrTimeout it is still open. The request is nil if it was never sent.
+// run sends a request and waits for its end, or for its first part. After runtime.ErrTimeout it is still open.
+// The request is nil if it was never sent.
 func (in *instance) run(ctx context.Context, dst, encoded []byte, patience, timeout time.Duration) (*request, error) {
 	r, err := in.post(ctx, dst, encoded, patience, timeout)
 	if err != nil {
@@ -58,6 +67,8 @@ func (in *instance) run(ctx context.Context, dst, encoded []byte, patience, time
 		select {
 		case <-r.done:
 			return r, r.err
+		case r.head = <-r.parts:
+			return r, nil
 		case <-clientGone:
 			clientGone = nil
 			in.hangUp(r)

@@ -44,6 +44,10 @@ type request struct {
 	overdue  bool
 	calls    *calls.Request // may be nil
 
+	parts    chan []byte   // see stream
+	head     []byte        // the first of them; it is the waiting caller's alone
+	unwanted chan struct{} // closed once it is overdue; nil until the first part
+
 	done     chan struct{}
 	response []byte // the caller's buffer, to which the answer is appended
 	err      error
@@ -87,7 +91,7 @@ func (l *line) join(dst []byte, caller *calls.Request) (*request, error) {
 	}
 	l.joined++
 	r := &request{ticket: wire.NewTicket(l.joined, place), began: time.Now(), alone: l.open == 0, done: make(chan struct{}), response: dst}
-	r.calls = caller
+	r.calls, r.parts = caller, make(chan []byte)
 	if l.open == l.lanes() {
 		l.follower, r.followed = r, true
 	} else {
@@ -99,15 +103,32 @@ func (l *line) join(dst []byte, caller *calls.Request) (*request, error) {
 	return r, nil
 }
 
+// find needs the lock. It returns nil unless the request is open.
+func (l *line) find(ticket wire.Ticket) *request {
+	if place := ticket.Place(); place < len(l.places) && l.places[place] != nil && l.places[place].ticket == ticket {
+		return l.places[place]
+	}
+	return nil
+}
+
+// makeOverdue needs the lock.
+func (l *line) makeOverdue(r *request) {
+	r.overdue, r.response = true, nil
+	if r.unwanted != nil {
+		close(r.unwanted)
+	}
+	l.overdue++
+	l.noteIfDrained()
+}
+
 // answer ends a request with its response.
 func (l *line) answer(ticket wire.Ticket, response []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	place := ticket.Place()
-	if place >= len(l.places) || l.places[place] == nil || l.places[place].ticket != ticket {
+	r := l.find(ticket)
+	if r == nil {
 		return errors.New("it answered a request that it did not have")
 	}
-	r := l.places[place]
 	if !r.overdue {
 		r.response = append(r.response, response...)
 	}
@@ -135,9 +156,7 @@ func (l *line) review(r *request, patience, timeout time.Duration) (again time.D
 		l.stalled = true
 		l.end(r, errStalled)
 	default:
-		r.overdue, r.response = true, nil
-		l.overdue++
-		l.noteIfDrained()
+		l.makeOverdue(r)
 		return 0, true
 	}
 	return timeout, false

@@ -58,7 +58,7 @@ func inLine(clone runtime.Instance, uri string, body []byte, patience time.Durat
 	if err != nil {
 		return "", err
 	}
-	response, err := abi.ParseResponse(answer)
+	response, err := abi.ParseResponse(answer.Head)
 	return string(response.Body), err
 }
 

@@ -10,7 +10,7 @@ import (
 // So a handler that has run past its timeout gets the grace to return, and its lane then goes on.
 
 // awaitLateAnswer returns at once, with the error for the request's caller.
-func (in *instance) awaitLateAnswer(r *request) error {
+func (in *instance) awaitLateAnswer(r *request) *runtime.Overdue {
 	in.hangUp(r)
 	over := make(chan struct{})
 	go func() {
@@ -24,7 +24,8 @@ func (in *instance) awaitLateAnswer(r *request) error {
 		case <-time.After(in.fn.Grace):
 		case <-in.stopping:
 		}
-		in.retire("a handler had not returned long after its timeout; have it obey its request's context, or raise timeout")
+		in.retire("a handler had not returned long after its timeout, or after its stream's client had left; " +
+			"have it obey its request's context, or raise timeout")
 		in.stop(runtime.ErrTimeout)
 	}()
 	return &runtime.Overdue{Over: over}

@@ -63,6 +63,9 @@ func (a *access) call(ctx context.Context, kind wire.Kind, payload []byte, hold 
 	if kind == wire.Secret {
 		return a.in.lookUpSecret(string(payload))
 	}
+	if kind == wire.Part {
+		return nil, a.in.line.deliver(ctx, payload)
+	}
 	if a.in.observe != nil {
 		call := describe(kind, payload)
 		a.in.observe(call)

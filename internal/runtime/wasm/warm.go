@@ -213,7 +213,14 @@ func (in *instance) runSample(deadline time.Time) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.response, nil
+	if r.head == nil {
+		return r.response, nil
+	}
+	answer, err := in.newStream(r, nil)
+	if err != nil {
+		return nil, err
+	}
+	return in.gather(answer, deadline)
 }
 
 func (in *instance) sample(deadline time.Time) (abi.Response, error) {

@@ -205,8 +205,7 @@ func (in *instance) invoke(ctx context.Context, dst []byte, c call) (answer exch
 		return answer, 0, err
 	}
 	if pipeliner, ok := in.process.(runtime.Pipeliner); ok {
-		answer.Head, took, err = pipeliner.InvokePipelined(ctx, dst, request, pool.LinePatience)
-		return answer, took, err
+		return pipeliner.InvokePipelined(ctx, dst, request, pool.LinePatience)
 	}
 	began := time.Now()
 	answer.Head, err = in.process.Invoke(ctx, dst, request)

@@ -15,6 +15,7 @@ type Service = hostcall.Service
 const (
 	HTTP     = hostcall.ServiceHTTP
 	Database = hostcall.ServiceDatabase
+	Part     = hostcall.ServicePart
 )
 
 // Call sends the node a payload and waits for its answer. It sends nothing if ctx

@@ -53,6 +53,7 @@ const (
 	HTTP     Kind = iota + 32 // an outbound request
 	Database                  // a message for package pgpool
 	Secret                    // a secret's name
+	Part                      // a Ticket, then the next part of its response
 )
 
 // Notices, from the worker.

@@ -18,7 +18,9 @@ type reply struct {
 	failed bool // and bytes say why
 }
 
-var services = map[hostcall.Service]wire.Kind{hostcall.ServiceHTTP: wire.HTTP, hostcall.ServiceDatabase: wire.Database}
+var services = map[hostcall.Service]wire.Kind{
+	hostcall.ServiceHTTP: wire.HTTP, hostcall.ServiceDatabase: wire.Database, hostcall.ServicePart: wire.Part,
+}
 
 // startCall takes the guest's id for the call, the service, the payload's address
 // and size, and a timeout. The reply is an event.
@@ -45,7 +47,23 @@ func (w *worker) sendCall(kind wire.Kind, id wire.CallID, address, size, timeout
 	}
 	var timeout [wire.TimeoutBytes]byte
 	littleEndian.PutUint32(timeout[:], uint32(timeoutMillis))
+	if kind == wire.Part {
+		return w.sendPart(id, timeout[:], payload)
+	}
 	return w.traffic.SendNumbered(kind, uint64(id), timeout[:], payload)
+}
+
+// sendPart puts the request's ticket in place of its lane.
+func (w *worker) sendPart(id wire.CallID, timeout, payload []byte) error {
+	const laneBytes = 4
+	if len(payload) < laneBytes {
+		return errors.New("the function sent a part of an answer without its lane")
+	}
+	ticket, err := w.ticketIn(int(littleEndian.Uint32(payload)))
+	if err != nil {
+		return err
+	}
+	return w.traffic.SendNumbered(wire.Part, uint64(id), timeout, littleEndian.AppendUint64(nil, uint64(ticket)), payload[laneBytes:])
 }
 
 func (w *worker) cancelCall(args []uint64) (int32, error) {

@@ -82,12 +82,19 @@ func (w *worker) checkLength(response []byte) error {
 	return nil
 }
 
+func (w *worker) ticketIn(lane int) (wire.Ticket, error) {
+	if lane >= len(w.lanes) || w.lanes[lane] == 0 {
+		return 0, errors.New("the function answered in a lane that has no request")
+	}
+	return w.lanes[lane], nil
+}
+
 // sendResponse ends a lane's request.
 func (w *worker) sendResponse(lane int, response []byte) error {
-	if lane >= len(w.lanes) || w.lanes[lane] == 0 {
-		return errors.New("the function answered in a lane that has no request")
+	ticket, err := w.ticketIn(lane)
+	if err != nil {
+		return err
 	}
-	ticket := w.lanes[lane]
 	w.lanes[lane], w.ranAlone = 0, false
 	w.open--
 	w.hangUps = slices.DeleteFunc(w.hangUps, func(other wire.Ticket) bool { return other == ticket })

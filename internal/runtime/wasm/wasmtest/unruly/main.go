@@ -174,6 +174,12 @@ func serve(w http.ResponseWriter, r *http.Request) {
 			w.(http.Flusher).Flush()
 			time.Sleep(time.Millisecond)
 		}
+	case "parts":
+		answerInParts(w, r)
+	case "go-on":
+		goOn <- r.FormValue("with")
+	case "produced":
+		fmt.Fprint(w, produced.Load())
 	case "bytes":
 		w.Write(make([]byte, number("n")))
 	case "fetch":

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+)
+
+var (
+	goOn     = make(chan string)
+	produced atomic.Int64
+)
+
+// answerInParts flushes its head, and then does as each /go-on?with=W says. Any other W is a piece to send.
+func answerInParts(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Trailer", "X-Sum")
+	for http.NewResponseController(w).Flush() == nil {
+		var word string
+		select {
+		case word = <-goOn:
+		case <-r.Context().Done():
+			return
+		}
+		switch word {
+		case "end":
+			w.Header().Set("X-Sum", "7")
+			io.WriteString(w, word)
+			return
+		case "panic":
+			panic(http.ErrAbortHandler)
+		case "flood":
+			flood(w)
+		}
+		io.WriteString(w, word)
+	}
+}
+
+func flood(w io.Writer) {
+	for piece := make([]byte, 10_000); ; produced.Add(int64(len(piece))) {
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+	}
+}
