@@ -27,6 +27,6 @@ func (f *Function) LimitsBodies() bool {
 
 func (s Streaming) validateStreams(require func(ok bool, key, advice string, args ...any)) {
 	require(s.IdleTimeout > 0 && s.IdleTimeout <= maxTime, "idle_timeout", "must be more than 0s, and at most a year")
-	require(s.StreamGrace >= 0 && s.StreamGrace <= maxStreamGrace, "stream_grace", "must be more than 0s, and at most 1h")
+	require(s.StreamGrace >= 0 && s.StreamGrace <= maxStreamGrace, "stream_grace", "must be from 0s to 1h")
 	require(s.Streams == nil || *s.Streams >= 0 && *s.Streams <= MaxStreams, "streams", "must be from 0 to %d", MaxStreams)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
@@ -36,7 +37,10 @@ def serve(self):
         self.wfile.write(body.encode())
 Handler.do_GET = Handler.do_HEAD = Handler.do_POST = serve`
 
-// ask returns the whole of an answer as text. header holds names and values in turn.
+// mostEvents are read of an event stream, before its client leaves.
+const mostEvents = 20
+
+// ask returns an answer as text. header holds names and values in turn.
 func ask(t *testing.T, gateway, method, host, uri string, header ...string) (answer, instance string) {
 	t.Helper()
 	request, _ := http.NewRequestWithContext(t.Context(), method, gateway+uri, nil)
@@ -49,7 +53,11 @@ func ask(t *testing.T, gateway, method, host, uri string, header ...string) (ans
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	var wanted io.Reader = response.Body
+	if abi.IsEventStream(response.Header.Get("Content-Type")) {
+		wanted = io.LimitReader(wanted, int64(mostEvents*len("piece")))
+	}
+	body, err := io.ReadAll(wanted)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,7 +97,10 @@ func checkHTTPContract(t *testing.T, fn manifest.Function, artifact []byte) {
 	await("shop.example.com", "GET shop.example.com /cart?seat=7")
 	await("shop.localhost:8080", "GET shop.localhost:8080 /cart?seat=7")
 
-	const unsupported = `"status":501,"code":"streaming_unsupported"`
+	noWebSocket := []string{"200 "} // from a server that ignores the offer
+	if fn.Runtime == manifest.RuntimeWasm {
+		noWebSocket = []string{`"status":501,"code":"streaming_unsupported"`, `"may_have_run":false`}
+	}
 	instances := map[string]bool{}
 	for _, gateway := range cluster.Gateways() {
 		for _, c := range []struct {
@@ -100,11 +111,11 @@ func checkHTTPContract(t *testing.T, fn manifest.Function, artifact []byte) {
 				`Forwarded: for=127.0.0.1;host="shop.localhost";proto=http`, "X-Forwarded-For: 127.0.0.1", "X-Forwarded-Host: shop.localhost", "X-Forwarded-Proto: http",
 			}},
 			{"HEAD", "/bytes?n=70000", nil, []string{"200 length=70000 "}},
-			{"GET", "/stream?type=text/plain&n=3", nil, []string{"200 length=15 piecepiecepiece"}},
+			{"GET", "/stream?type=text/plain&n=3", nil, []string{"200 ", " piecepiecepiece"}},
 			{"GET", "/forge", []string{"Connection", "Upgrade, HTTP2-Settings", "Upgrade", "h2c", "HTTP2-Settings", "h2c"}, []string{"200 "}},
-			{"GET", "/", []string{"Connection", "Upgrade", "Upgrade", "WebSocket"}, []string{unsupported, `"may_have_run":false`}},
-			{"GET", "/", []string{"Accept", "text/event-stream"}, []string{unsupported, `"may_have_run":false`}},
-			{"GET", "/stream?type=text/event-stream&n=1000000", nil, []string{unsupported, `"may_have_run":true`}},
+			{"GET", "/", []string{"Connection", "Upgrade", "Upgrade", "WebSocket"}, noWebSocket},
+			{"GET", "/", []string{"Accept", "text/event-stream"}, []string{"200 "}},
+			{"GET", "/stream?type=text/event-stream&n=1000000", nil, []string{"200 length=-1 " + strings.Repeat("piece", mostEvents)}},
 			{"GET", "/", []string{"Accept", "text/event-stream, application/json"}, []string{"200 "}},
 		} {
 			answer, instance := ask(t, gateway, c.method, "shop.localhost", c.uri, c.header...)

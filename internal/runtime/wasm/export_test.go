@@ -62,5 +62,5 @@ func Overrun(clone runtime.Instance, request []byte, timeout time.Duration) erro
 	if err != runtime.ErrTimeout {
 		return err
 	}
-	return in.awaitLateAnswer(r)
+	return in.awaitLateAnswer(r, in.fn.Grace)
 }

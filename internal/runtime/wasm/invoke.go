@@ -32,7 +32,7 @@ func (in *instance) InvokePipelined(ctx context.Context, dst, request []byte, pa
 	}
 	switch {
 	case err == runtime.ErrTimeout && in.state.Schedules && in.image != nil:
-		err = in.awaitLateAnswer(r)
+		err = in.awaitLateAnswer(r, in.fn.Grace)
 	case err == runtime.ErrTimeout, err == errStalled:
 		in.stop(runtime.ErrTimeout)
 	case err != nil:

@@ -10,7 +10,7 @@ import (
 // So a handler that has run past its timeout gets the grace to return, and its lane then goes on.
 
 // awaitLateAnswer returns at once, with the error for the request's caller.
-func (in *instance) awaitLateAnswer(r *request) *runtime.Overdue {
+func (in *instance) awaitLateAnswer(r *request, patience time.Duration) *runtime.Overdue {
 	in.hangUp(r)
 	over := make(chan struct{})
 	go func() {
@@ -21,7 +21,7 @@ func (in *instance) awaitLateAnswer(r *request) *runtime.Overdue {
 				in.retire(r.err.Error())
 			}
 			return
-		case <-time.After(in.fn.Grace):
+		case <-time.After(patience):
 		case <-in.stopping:
 		}
 		in.retire("a handler had not returned long after its timeout, or after its stream's client had left; " +

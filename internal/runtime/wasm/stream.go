@@ -140,7 +140,7 @@ func (s *stream) leave() {
 	s.leaving.Do(func() {
 		s.over = s.r.done
 		if s.in.line.abandon(s.r) {
-			s.over = s.in.awaitLateAnswer(s.r).Over
+			s.over = s.in.awaitLateAnswer(s.r, s.in.fn.Grace+s.in.fn.StreamGrace).Over // it may notice only at its next write
 		}
 		close(s.left)
 	})

@@ -22,13 +22,13 @@ import (
 // maxQueue bounds the queue whatever the estimates say.
 const maxQueue = 4096
 
-// Run fails with one of these, or with one of package runtime's errors. After
+// Exchange fails with one of these, or with one of package runtime's errors. After
 // these the function has not seen the request.
 var (
 	ErrBusy    = errors.New("no instance was free in time")
 	ErrRecheck = errors.New("there may be a better place for the request")
 	ErrHungUp  = errors.New("the client hung up while the request was queued")
-	// ErrNotIdempotent is from RunIdempotent alone.
+	// ErrNotIdempotent is only for a request that is idempotentOnly.
 	ErrNotIdempotent = errors.New("the request may be run twice, which the instance's revision does not allow")
 )
 
@@ -70,31 +70,9 @@ func (p *Pool) outlook(state pool.State) (wait, service time.Duration) {
 	return wait, p.sizer.Duration()
 }
 
-// Run gives the request to the first instance that is free, if there is one
-// before startBy, and appends the response to dst. ctx ends when the client
-// hangs up.
+// Run is Exchange for a request that is whole, and is run once at most.
 func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
-	return p.run(ctx, client, dst, call{Request: exchange.Request{Head: request}, whole: true}, startBy)
-}
-
-// RunIdempotent is Run for a request that has run before, or may be run again. Only
-// an instance whose own revision is idempotent gets it.
-func (p *Pool) RunIdempotent(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
-	return p.run(ctx, client, dst, call{Request: exchange.Request{Head: request}, whole: true, idempotentOnly: true}, startBy)
-}
-
-// Exchange is Run, or RunIdempotent, for messages that need not be whole. See runtime.Streamer.
-func (p *Pool) Exchange(
-	ctx context.Context, client fair.Client, dst []byte, request exchange.Request, startBy time.Time, idempotentOnly bool,
-) (Answer, error) {
-	return p.run(ctx, client, dst, call{Request: request, idempotentOnly: idempotentOnly}, startBy)
-}
-
-// A call is a request, and its caller's terms.
-type call struct {
-	exchange.Request
-	whole          bool // the answer must be
-	idempotentOnly bool
+	return p.Exchange(ctx, client, dst, exchange.Request{Head: request}, startBy, false)
 }
 
 // A visit is a request's time at an instance.
@@ -106,21 +84,26 @@ type visit struct {
 	wholeImage bool
 }
 
-func (p *Pool) run(ctx context.Context, client fair.Client, dst []byte, c call, startBy time.Time) (Answer, error) {
+// Exchange gives the request to the first instance that is free, if there is one before startBy, and appends the answer's
+// head to dst. ctx ends when the client hangs up, and counts until Exchange returns. idempotentOnly is for a request that
+// has run before, or may be run again: only an instance whose own revision is idempotent gets it.
+func (p *Pool) Exchange(
+	ctx context.Context, client fair.Client, dst []byte, request exchange.Request, startBy time.Time, idempotentOnly bool,
+) (Answer, error) {
 	in, joined, err := p.acquireFor(ctx, client, startBy)
 	if err != nil {
 		return Answer{}, err
 	}
 	v := visit{in, client, joined, time.Now(), poll.Closed(in.whole)}
 	var s *stream
-	if c.Body != nil && c.Upgrade == "" {
+	if request.Body != nil && request.Upgrade == "" {
 		s = &stream{visit: v, pool: p}
-		ctx = s.watchUpload(ctx, &c.Request)
+		ctx = s.watchUpload(ctx, &request)
 	}
 	var answer exchange.Answer
 	var took time.Duration
-	if err = ErrNotIdempotent; in.idempotent || !c.idempotentOnly {
-		answer, took, err = in.invoke(ctx, dst, c)
+	if err = ErrNotIdempotent; in.idempotent || !idempotentOnly {
+		answer, took, err = in.invoke(ctx, dst, request)
 	}
 	occupied := errors.Is(err, runtime.ErrOccupied)
 	if !occupied && err != ErrNotIdempotent && !errors.Is(err, runtime.ErrNotStarted) && !forStart(ctx) {
@@ -187,7 +170,7 @@ func (p *Pool) learnFrom(v *visit, took time.Duration, behind int) {
 	in.unseen++
 }
 
-func (in *instance) invoke(ctx context.Context, dst []byte, c call) (answer exchange.Answer, took time.Duration, err error) {
+func (in *instance) invoke(ctx context.Context, dst []byte, r exchange.Request) (answer exchange.Answer, took time.Duration, err error) {
 	defer func() {
 		if bug := recover(); bug != nil {
 			panics.Report(nil, "a request to "+in.ID, bug)
@@ -195,12 +178,12 @@ func (in *instance) invoke(ctx context.Context, dst []byte, c call) (answer exch
 			err = errPanicked
 		}
 	}()
-	if streamer, ok := in.process.(runtime.Streamer); ok && !c.whole {
+	if streamer, ok := in.process.(runtime.Streamer); ok {
 		began := time.Now()
-		answer, err = streamer.Exchange(ctx, dst, c.Request)
+		answer, err = streamer.Exchange(ctx, dst, r)
 		return answer, time.Since(began), err
 	}
-	request, err := in.gather(ctx, c.Request)
+	request, err := in.gather(ctx, r)
 	if err != nil {
 		return answer, 0, err
 	}
