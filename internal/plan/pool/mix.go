@@ -1,5 +1,7 @@
 package pool
 
+import "time"
+
 // A Group counts one revision's instances on a node.
 type Group struct {
 	Open     int // taking requests
@@ -20,6 +22,9 @@ type Mix struct {
 	Failing      bool // the last fork failed
 	Cold         bool // the successors are replicas
 	CostlyForks  bool // they are clones that take much of a core to start and to come up to speed
+
+	// StreamGrace is the time that the streams of ready instances are owed, or 0 if there are none.
+	StreamGrace time.Duration
 
 	// CanaryIdle says that requests wait beside a canary that has had its share.
 	CanaryIdle bool

@@ -47,6 +47,7 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	if m.Cold {
 		wait = coldNotice
 	}
+	wait = max(wait, m.StreamGrace) // they get it while their instance still serves, since its successor cannot start meanwhile
 	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+wait
 	return m.Next(want)
 }

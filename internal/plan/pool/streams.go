@@ -106,3 +106,9 @@ func (s *Sizer) YieldsLane(state State, startable, held, own int) bool {
 	noOtherWay := state.Idle == 0 && state.Starting == 0 && startable == 0 && !s.Grows(state)
 	return noOtherWay && 2*held > state.Ready*state.lanes() && held > own+1
 }
+
+// CutsStreamsShort reports whether a retired instance that waits for its streams must go at
+// once, since the node lacks an instance and has no other place for it. live counts all that hold a right.
+func CutsStreamsShort(state State, live, want int) bool {
+	return state.Ready+state.Starting < want && live >= state.Limit
+}

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
 // This file gives open streams their lanes or takes those away, as pool.Streams says, and
@@ -32,6 +34,7 @@ type openStreams struct {
 	pool.Streams
 	inLanes, beside map[*stream]bool
 	cutOff          *time.Timer // nil unless the instance is retired
+	hurried         bool        // they get no more time
 }
 
 func (in *instance) prepareStreams(fn manifest.Function) {
@@ -143,12 +146,19 @@ func (p *Pool) limitStreams(in *instance) {
 	if in.streams.Open() == 0 || in.streams.cutOff != nil {
 		return
 	}
-	in.streams.cutOff = time.AfterFunc(time.Until(in.retiredAt.Add(in.limits.StreamGrace)), func() {
+	grace := in.limits.StreamGrace
+	if in.retired == allot.GaveWay || in.streams.hurried {
+		grace = 0
+	}
+	in.streams.cutOff = time.AfterFunc(time.Until(in.retiredAt.Add(grace)), func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		in.streams.cutOff = nil
 		if in.retired == "" {
 			return
+		}
+		if open := in.streams.Open(); open > 0 {
+			p.log(in, event.Event{Kind: event.WorkCutOff, Reason: fmt.Sprintf("open streams: %d; see stream_grace", open)})
 		}
 		for _, streams := range []map[*stream]bool{in.streams.inLanes, in.streams.beside} {
 			for s := range streams {
@@ -158,13 +168,45 @@ func (p *Pool) limitStreams(in *instance) {
 	})
 }
 
+// streamGrace is as in pool.Mix.
+func (p *Pool) streamGrace() (grace time.Duration) {
+	for _, in := range p.instances {
+		if in.Ready && in.streams.Open() > 0 {
+			grace = max(grace, in.limits.StreamGrace)
+		}
+	}
+	return grace
+}
+
+// hurryStreams cuts those of retired instances short, for as many as stand in the way of new ones.
+func (p *Pool) hurryStreams(want int) {
+	waits := func(in *instance) bool {
+		return in.streams.cutOff != nil && !in.streams.hurried && in.streams.Open() > 0
+	}
+	if want <= p.ready+p.starting || !slices.ContainsFunc(p.instances, waits) || time.Now().Before(p.forkAt) {
+		return
+	}
+	for _, in := range p.instances {
+		if in.retired != "" && !waits(in) { // its place is about to be free
+			want--
+		}
+	}
+	for _, in := range p.instances {
+		if waits(in) && pool.CutsStreamsShort(p.state(), len(p.instances), want) {
+			in.streams.hurried = true
+			in.streams.cutOff.Reset(0)
+			want--
+		}
+	}
+}
+
 // byStreams puts first the instance that would end soonest.
 func byStreams(a, b *instance) int { return cmp.Or(a.streams.Open()-b.streams.Open(), a.busy-b.busy) }
 
 // recall puts an instance back in service that was not needed, and is still waiting for its streams. It reports whether there was one.
 func (p *Pool) recall() bool {
 	at := slices.IndexFunc(p.instances, func(in *instance) bool {
-		return in.retired == allot.NotNeeded && in.streams.cutOff != nil && !in.stopped && in.withdrawn == "" &&
+		return in.retired == allot.NotNeeded && in.streams.cutOff != nil && !in.streams.hurried && !in.stopped && in.withdrawn == "" &&
 			in.snapshot == p.source.Snapshot && !poll.Closed(in.process.Retiring()) && !poll.Closed(in.process.Gone())
 	})
 	if at < 0 || !p.instances[at].streams.cutOff.Stop() {

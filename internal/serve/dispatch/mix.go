@@ -104,6 +104,7 @@ func (p *Pool) changeMix(want int) {
 		mix.Percent = p.turns.Percent
 	}
 	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
+	mix.StreamGrace = p.streamGrace()
 	for _, in := range p.instances {
 		switch {
 		case in.retired != "":

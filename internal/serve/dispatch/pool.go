@@ -355,6 +355,7 @@ func (p *Pool) state() pool.State {
 func (p *Pool) reconcile() {
 	defer p.tendSpare()
 	want := p.sizer.Want(time.Since(p.born), p.state())
+	defer p.hurryStreams(want)
 	p.setAlarm()
 	if p.mixed() {
 		p.reconcileMix(want)

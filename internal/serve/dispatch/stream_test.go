@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
@@ -289,4 +290,39 @@ func TestOneClientsStreamsCannotKeepOthersOut(t *testing.T) {
 			h.get(1+buyer, "/position")
 		}
 	})
+}
+
+func TestReleaseAtAFullQuotaServesWhileStreamsGetTheirTime(t *testing.T) {
+	inHall(t, hall{}, 1, 1, func(t *testing.T, h *hall) {
+		ended := endOf(h.get(0, "/events").Body)
+		next := serverSource("room", 2)
+		for began := time.Now(); h.get(1, "/position").Snapshot != next.Snapshot.String(); time.Sleep(time.Second / 4) {
+			if waited, grace := time.Since(began), next.Function.StreamGrace; len(ended) > 0 && waited < grace || waited > 2*grace {
+				t.Fatalf("after %v the old revision serves, and %d streams have ended", waited, len(ended))
+			}
+			h.pool.SetSource(next.Snapshot, next)
+		}
+	})
+}
+
+func TestStreamsDoNotKeepRoomThatIsNeeded(t *testing.T) {
+	for name, need := range map[string]func(*hall){
+		"by another function": func(h *hall) {
+			h.pool.SetAllotment(allot.Allotment{Capped: true})
+			h.pool.SetTarget(0)
+		},
+		"for a successor": func(h *hall) {
+			h.get(0, "/download")
+			(<-h.feeds).CloseWithError(runtime.ErrTimeout)
+		},
+	} {
+		inHall(t, hall{}, 1, 1, func(t *testing.T, h *hall) {
+			ended := endOf(h.get(0, "/events").Body)
+			need(h)
+			time.Sleep(time.Second)
+			if len(ended) == 0 {
+				t.Errorf("a stream keeps room that is needed %s", name)
+			}
+		})
+	}
 }
