@@ -51,7 +51,7 @@ func (x *Exchange) mayStreamBody(spec *manifest.Function) bool {
 	case !x.bodyUnread || spec.Runtime != manifest.RuntimeProcess:
 		return false
 	case x.length == exchange.UnknownLength:
-		return !spec.LimitsBodies() || spec.Protocol == manifest.ProtocolH2C || x.announcesTrailer()
+		return !spec.LimitsBodies() || spec.SpeaksH2C() || x.announcesTrailer()
 	}
 	return !spec.LimitsBodies() && x.length > spec.MaxBodyBytes
 }
@@ -80,7 +80,7 @@ func (x *Exchange) gather(spec *manifest.Function) *problem {
 	var timeUp <-chan time.Time
 	if x.length == exchange.UnknownLength {
 		enough = int(spec.MaxBodyBytes) + 1
-		if spec.Protocol == manifest.ProtocolH2C {
+		if spec.SpeaksH2C() {
 			timeUp = time.After(h2cGatherTime)
 		}
 	}
@@ -131,7 +131,7 @@ func (f *Function) expectsStreamRoom(x *Exchange, uri string) bool {
 	}
 	if x.upload != nil {
 		f.openStream(x, uri, client, 0)
-		if !x.upload.switched && f.spec.Load().Protocol != manifest.ProtocolH2C {
+		if !x.upload.switched && !f.spec.Load().SpeaksH2C() {
 			x.upload.setPatience(uploadPatience)
 		}
 	}
@@ -189,7 +189,7 @@ func (x *Exchange) endStream() {
 }
 
 func (f *Function) chargeInstance(s *openStream, body exchange.Body) {
-	if _, forwarded := body.(bufferedBody); !forwarded && f.spec.Load().Protocol != manifest.ProtocolH2C {
+	if _, forwarded := body.(bufferedBody); !forwarded && !f.spec.Load().SpeaksH2C() {
 		f.gateway.streams.reachInstance(s)
 	}
 }

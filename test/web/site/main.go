@@ -1,0 +1,96 @@
+// Site is the server that package web's tests deploy: go-httpbin and a gRPC service, in HTTP/1 and in HTTP/2.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/mccutchen/go-httpbin/v2/httpbin"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	pb "google.golang.org/grpc/interop/grpc_testing"
+	"google.golang.org/grpc/status"
+)
+
+func main() {
+	rpc := grpc.NewServer()
+	pb.RegisterTestServiceServer(rpc, service{})
+	routes := http.NewServeMux()
+	routes.Handle("/", httpbin.New(httpbin.WithMaxBodySize(8<<20), httpbin.WithMaxDuration(time.Hour)))
+	routes.Handle("/grpc.testing.TestService/", rpc)
+	routes.HandleFunc("/quiet", quiet)
+	routes.HandleFunc("/zeros", zeros)
+	server := &http.Server{Addr: "127.0.0.1:" + os.Getenv("PORT"), Handler: routes, Protocols: new(http.Protocols)}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	log.Fatal(server.ListenAndServe())
+}
+
+// quiet sends one event, and never ends.
+func quiet(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "text/event-stream")
+	fmt.Fprint(w, "data: hello\n\n")
+	w.(http.Flusher).Flush()
+	<-r.Context().Done()
+}
+
+func zeros(w http.ResponseWriter, r *http.Request) {
+	left, _ := strconv.Atoi(r.FormValue("n"))
+	w.Header().Set("Content-Length", r.FormValue("n"))
+	for block := make([]byte, min(left, 256<<10)); left > 0; left -= len(block) {
+		if _, err := w.Write(block[:min(left, len(block))]); err != nil {
+			return
+		}
+	}
+}
+
+type service struct {
+	pb.UnimplementedTestServiceServer
+}
+
+func (service) UnaryCall(_ context.Context, r *pb.SimpleRequest) (*pb.SimpleResponse, error) {
+	return &pb.SimpleResponse{Payload: r.Payload}, status.Error(codes.Code(r.ResponseStatus.GetCode()), r.ResponseStatus.GetMessage())
+}
+
+func (service) StreamingOutputCall(r *pb.StreamingOutputCallRequest, stream pb.TestService_StreamingOutputCallServer) error {
+	for _, asked := range r.ResponseParameters {
+		if err := stream.Send(&pb.StreamingOutputCallResponse{Payload: &pb.Payload{Body: make([]byte, asked.Size)}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (service) StreamingInputCall(stream pb.TestService_StreamingInputCallServer) error {
+	var total pb.StreamingInputCallResponse
+	for {
+		r, err := stream.Recv()
+		if err == io.EOF {
+			return stream.SendAndClose(&total)
+		} else if err != nil {
+			return err
+		}
+		total.AggregatedPayloadSize += int32(len(r.Payload.Body))
+	}
+}
+
+// FullDuplexCall speaks first, and then sends back what it gets.
+func (service) FullDuplexCall(stream pb.TestService_FullDuplexCallServer) error {
+	say := &pb.Payload{Body: []byte("hello")}
+	for stream.Send(&pb.StreamingOutputCallResponse{Payload: say}) == nil {
+		r, err := stream.Recv()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		say = r.Payload
+	}
+	return stream.Context().Err()
+}
