@@ -45,20 +45,20 @@ var questions = []question{
 	{path: "/encoding/utf8"}, {path: "/image/png"}, {path: "/xml"},
 	{path: "/bytes/100000?seed=1"},
 	{path: "/stream-bytes/100000?seed=2&chunk_size=999"},
-	{path: "/range/3000000"},
-	{path: "/range/3000000", header: http.Header{"Range": {"bytes=7-2000000"}}},
+	{path: "/range/30000"}, {path: "/zeros?n=3000000"},
+	{path: "/range/30000", header: http.Header{"Range": {"bytes=7-20000"}}},
 	{path: "/drip?duration=50ms&numbytes=5&delay=0"},
 	{path: "/sse?count=3&duration=50ms", header: http.Header{"Accept": {"text/event-stream"}}},
 	{path: "/trailers?Sum=1&Other=2"},
 }
 
-// compareWithDirect wants each answer to be what the same server gives when it is asked in the same version with nothing in between.
+// compareWithDirect wants each answer to be what the same server gives with nothing in between.
 func compareWithDirect(t *testing.T, direct, d door) {
 	for _, h2 := range []bool{false, true} {
-		straight, through := direct.client(t, h2), d.client(t, h2)
-		for _, q := range questions {
-			want := q.ask(t, straight, direct.url(inHTTP1))
-			for _, host := range []string{inHTTP1, inH2C} {
+		for _, host := range []string{inHTTP1, inH2C} {
+			straight, through := direct.client(t, host == inH2C), d.client(t, h2)
+			for _, q := range questions {
+				want := q.ask(t, straight, direct.url(host))
 				if got := q.ask(t, through, d.url(host)); got != want {
 					t.Errorf("%s %s%s, with HTTP/2 %v\n got %s\nwant %s", q.method, host, q.path, h2, got, want)
 				}
@@ -77,6 +77,7 @@ var (
 func (q question) ask(t *testing.T, client *http.Client, origin string) string {
 	request, err := http.NewRequestWithContext(t.Context(), q.method, origin+q.path, strings.NewReader(q.body))
 	must(t, err)
+	request.Header.Set("User-Agent", "buyer")
 	maps.Copy(request.Header, q.header)
 	if q.noLength {
 		request.ContentLength = -1

@@ -32,16 +32,32 @@ func (s *shop) openStreams(t *testing.T, doors []door) map[string]func() error {
 		}
 	}
 	for _, d := range doors {
+		proxied := d == s.proxy || d == s.proxyTLS
 		for _, host := range []string{inHTTP1, inH2C} {
 			for _, h2 := range []bool{false, true} {
 				response, err := d.client(t, h2).Get(d.url(host) + "/quiet")
 				must(t, err)
 				add(d.name+" "+host+" "+response.Proto, response.Body, firstEvent)
 			}
-			add(d.name+" "+host+" HTTP/1.0", d.raw(t, "GET /quiet HTTP/1.0\r\nHost: "+host+"\r\n\r\n", http.StatusOK), firstEvent)
+			old := " HTTP/1.0\r\nHost: " + host + "\r\n\r\n"
+			if !proxied {
+				add(d.name+" "+host+" HTTP/1.0", d.raw(t, "GET /quiet"+old, http.StatusOK), firstEvent)
+				continue
+			}
+			d.raw(t, "GET /quiet"+old, http.StatusNotImplemented)
+			if whole, _ := io.ReadAll(d.raw(t, "GET /stream-bytes/900000"+old, http.StatusOK)); len(whole) != 900_000 {
+				t.Errorf("%s got %d bytes in HTTP/1.0", d.name, len(whole))
+			}
 		}
-		add(d.name+" WebSocket", d.raw(t, "GET /websocket/echo HTTP/1.1\r\nHost: "+inHTTP1+"\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
-			"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n", http.StatusSwitchingProtocols), "")
+		socket := d.raw(t, "GET /websocket/echo HTTP/1.1\r\nHost: "+inHTTP1+"\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
+			"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n", http.StatusSwitchingProtocols)
+		add(d.name+" WebSocket", socket, "")
+		if proxied { // HAProxy passes no reset on. To a WebSocket's client, only a closing frame is a clean end.
+			streams[d.name+" WebSocket"] = func() error {
+				_, err := io.ReadFull(socket, make([]byte, 1))
+				return err
+			}
+		}
 		call, err := d.grpc(t, inH2C).FullDuplexCall(t.Context())
 		must(t, err)
 		must(t, call.RecvMsg(new(pb.StreamingOutputCallResponse)))

@@ -60,7 +60,7 @@ func openShop(t testing.TB, instances int) *shop {
 	build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
 	must(t, build.Run())
 
-	flags := []string{"--reserve-mb=0", "--domain=localhost", "--trusted-proxy=127.0.0.1/32"}
+	flags := []string{"--reserve-mb=0", "--domain=localhost", "--trusted-proxy=" + proxySource + "/32", "--proxy-header=proxy-protocol"}
 	s := &shop{Cluster: clustertest.Start(t, local.Config{Sites: []int{3}, Args: flags, Customize: func(n *local.NodeSpec) {
 		n.Args = slices.Concat(n.Args, map[string][]string{
 			"s0-n1": {"--room=0"},
@@ -86,19 +86,23 @@ func openShop(t testing.TB, instances int) *shop {
 	s.local, s.hop = door{"local", s.serving.GatewayAddr, false}, door{"hop", s.entry.GatewayAddr, false}
 	s.secure = door{"hop+TLS", s.Nodes[2].GatewayAddr, true}
 	background(t, "env", fmt.Sprint("PORT=", ports[0]), filepath.Join(folder, "site"))
-	s.startHAProxy(t, certificate)
+	startHAProxy(t, s.proxy, s.local, s.hop)
+	startHAProxy(t, s.proxyTLS, s.secure, s.secure)
 	s.awaitServing(t, append(s.doors(), s.direct)...)
 	return s
 }
 
-// startHAProxy changes only the addresses, the certificate and the size of the shipped configuration.
-func (s *shop) startHAProxy(t testing.TB, certificate string) {
+const proxySource = "127.0.0.2"
+
+// startHAProxy changes the shipped configuration's addresses and size, and otherwise only what that says to.
+func startHAProxy(t testing.TB, front, first, second door) {
 	shipped, err := os.ReadFile(filepath.Join(clustertest.Root(t), "deploy", "haproxy.cfg"))
 	must(t, err)
 	config := string(shipped)
 	for from, to := range map[string]string{
-		"bind :80": "bind " + s.proxy.addr, "bind :443": "bind " + s.proxyTLS.addr, "/etc/haproxy/site.pem": certificate,
-		"10.0.0.1:7700": s.local.addr, "10.0.0.2:7700": s.hop.addr, "maxconn 100000": "maxconn 400\n nbthread 2",
+		"bind :80": "bind " + front.addr + "\n source " + proxySource, "maxconn 100000": "maxconn 400\n nbthread 2",
+		"10.0.0.1:7700": first.addr, "10.0.0.2:7700": second.addr,
+		"fall 2": map[bool]string{false: "fall 2", true: "fall 2 check-ssl verify none"}[front.tls],
 	} {
 		if !strings.Contains(config, from) {
 			t.Fatalf("the configuration has no %q", from)

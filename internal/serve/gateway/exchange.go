@@ -23,6 +23,7 @@ type connection struct {
 	conn     stream      // the account, or TLS over it
 	peer     address     // the other end, which may be a proxy
 	https    bool        // the client speaks TLS
+	viaProxy bool        // the socket's other end is a trusted proxy
 	unnamed  bool        // a proxy has left out the PROXY header that it owes
 	from     *calls.Conn // nil unless it carries an instance's calls
 	socket   rawio.Socket

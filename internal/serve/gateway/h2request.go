@@ -154,8 +154,11 @@ func (s *h2Request) eachField(do func(name, value []byte)) {
 }
 
 func (s *h2Request) writeHeader(status int) {
-	if header := s.w.Header(); header["Content-Type"] == nil {
-		header["Content-Type"] = nil // or net/http would guess one
+	// Otherwise net/http would guess a type, and state a length of 0, after which HAProxy passes on no trailer.
+	for _, name := range []string{"Content-Type", "Content-Length"} {
+		if header := s.w.Header(); header[name] == nil {
+			header[name] = nil
+		}
 	}
 	s.w.WriteHeader(status)
 }

@@ -18,7 +18,7 @@ const (
 // longReaders are for the few headers that do not fit in an exchange's own buffer.
 var longReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHeaderBytes) }}
 
-var errNoRoom = errors.New("the budget has no room for a long header")
+var errNoRoom = errors.New("the budget has no room")
 
 // awaitHeader returns the next header once it is all in the buffer. The parser
 // would keep much more than its text for a header that never ends.

@@ -110,6 +110,13 @@ func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch
 	if err != nil || !x.fits(head, answer.Body) {
 		return badResponse
 	}
+	if answer.Body != nil && x.hidesAborts(head) {
+		whole, trouble := f.awaitWhole(x, head, answer)
+		if trouble != nil {
+			return trouble
+		}
+		return f.passOn(x, uri, id, whole)
+	}
 	if answer.Body != nil {
 		return f.relay(x, uri, head, answer, own)
 	}

@@ -91,7 +91,10 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 	}
 	answer, trouble := f.place(ctx, dst, request, call.origin, time.Now().Add(call.budget), call.repeatable)
 	if call.wholeOnly && trouble == nil {
-		answer, trouble = f.makeWhole(ctx, answer)
+		var err error
+		if answer, err = f.makeWhole(ctx, answer); err != nil {
+			trouble = badResponse
+		}
 	}
 	if !f.holdForPeer(call, answer) {
 		if answer.Body != nil {
@@ -132,7 +135,7 @@ func (f *Function) holdForPeer(call *peerCall, answer dispatch.Answer) bool {
 	return true
 }
 
-func (f *Function) makeWhole(ctx context.Context, answer dispatch.Answer) (dispatch.Answer, *problem) {
+func (f *Function) makeWhole(ctx context.Context, answer dispatch.Answer) (dispatch.Answer, error) {
 	body := answer.Body
 	answer.Body, answer.Trailer = nil, nil
 	if body == nil {
@@ -145,7 +148,7 @@ func (f *Function) makeWhole(ctx context.Context, answer dispatch.Answer) (dispa
 		answer.Response, err = exchange.Gather(answer.Response, len(head.Body), body, f.spec.Load().MaxBodyBytes)
 	}
 	if err != nil {
-		return dispatch.Answer{}, badResponse
+		return dispatch.Answer{}, err
 	}
 	return answer, nil
 }

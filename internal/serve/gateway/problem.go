@@ -44,6 +44,7 @@ var (
 	timedOut        = &problem{"function_timeout", http.StatusGatewayTimeout, true, "The function ran past its timeout and was killed."}
 	answerDropped   = &problem{"answer_dropped", http.StatusServiceUnavailable, true, "The function answered, but too many large answers are waiting to be sent."}
 	nodeFailed      = &problem{"internal_error", http.StatusInternalServerError, true, "The node failed on the request. Its log says why."}
+	needsHTTP11     = &problem{"streaming_unsupported", http.StatusNotImplemented, true, "Behind a proxy, this answer needs HTTP/1.1 or later."}
 	noTunnel        = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "CONNECT is not supported: a gateway makes no tunnels."}
 	// notIdempotent is for other nodes alone.
 	notIdempotent = &problem{"overloaded", http.StatusTooManyRequests, false, "The instance that was free is of a revision that is not idempotent."}

@@ -167,7 +167,8 @@ func (s *Server) newClient(socket rawio.Socket) *client {
 		conn:   account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining,
 	}}
 	c.from, _ = socket.(*calls.Conn)
-	if s.proxies.Header == ProxyProtocol && s.proxies.include(c.peer.ip) {
+	c.viaProxy = s.proxies.include(c.peer.ip)
+	if s.proxies.Header == ProxyProtocol && c.viaProxy {
 		c.proxied = &proxiedStream{stream: account}
 		c.conn = c.proxied
 	}

@@ -233,6 +233,48 @@ func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer disp
 	return nil
 }
 
+// hidesAborts reports whether the client would take an aborted answer for whole.
+// Without a length, HTTP/1.0 has only the connection's reset to tell by, and HAProxy makes a close of that.
+func (x *Exchange) hidesAborts(head abi.Response) bool {
+	return x.viaProxy && x.h2 == nil && !x.request.Header.IsHTTP11() && statedLength(head) == exchange.UnknownLength
+}
+
+// awaitWhole gives an answer the function's timeout to end, within its max_body_kb.
+func (f *Function) awaitWhole(x *Exchange, head abi.Response, answer dispatch.Answer) (dispatch.Answer, *problem) {
+	if isEndless(head) {
+		return answer, needsHTTP11
+	}
+	ctx, cancel := context.WithTimeout(x.hangUp.ctx, f.spec.Load().Timeout)
+	defer cancel()
+	answer.Body = &heldBody{Body: answer.Body, x: x}
+	whole, err := f.makeWhole(ctx, answer)
+	switch {
+	case err == nil:
+		return whole, nil
+	case err == errNoRoom:
+		return whole, answerDropped
+	case err == exchange.ErrTooLarge || ctx.Err() != nil:
+		return whole, needsHTTP11
+	}
+	return whole, badResponse
+}
+
+// A heldBody charges an exchange for all that has been read of it.
+type heldBody struct {
+	exchange.Body
+	x     *Exchange
+	bytes int
+}
+
+func (b *heldBody) Next() ([]byte, error) {
+	piece, err := b.Body.Next()
+	b.bytes += len(piece)
+	if !b.x.hold(b.bytes) && b.bytes > smallRequest {
+		return nil, errNoRoom
+	}
+	return piece, err
+}
+
 // isEndless reports whether an answer is a series of messages, and not one body that max_body_kb could bound.
 func isEndless(head abi.Response) bool {
 	return head.Status == http.StatusSwitchingProtocols || slices.ContainsFunc(head.Header, func(f abi.Field) bool {
