@@ -94,8 +94,9 @@ func (q question) ask(t *testing.T, client *http.Client, origin string) string {
 		delete(seen, "origin")
 		maps.DeleteFunc(seen["headers"].(map[string]any), func(name string, _ any) bool { return ofTheWay.MatchString(name) })
 		body, _ = json.Marshal(seen)
+	} else if strings.HasPrefix(q.path, "/sse") {
+		body = timestamps.ReplaceAll(body, nil)
 	}
-	body = timestamps.ReplaceAll(body, nil)
 	var length int64 // a server that states one for a download lets its client show progress
 	if strings.HasPrefix(q.path, "/zeros") || strings.HasPrefix(q.path, "/range") {
 		length = response.ContentLength
