@@ -6,12 +6,14 @@ import { post } from './post.js';
  * @param {URL[]} callees
  * @param {string} buyer
  * @param {string} cart
+ * @param {boolean} isSample
  * @returns {Promise<{replies: string[], failed: boolean}>} each reply as JSON
  */
-export async function callAll(callees, buyer, cart) {
+export async function callAll(callees, buyer, cart, isSample) {
+  const mark = isSample ? { 'Forktree-Sample': '1' } : {};
   const replies = [];
   for (const [n, url] of callees.entries()) {
-    const { status, headers, text } = await post(url, cart, { headers: { Buyer: `${buyer}/${n}` } })
+    const { status, headers, text } = await post(url, cart, { headers: { Buyer: `${buyer}/${n}`, ...mark } })
       .catch((error) => ({ status: 0, headers: {}, text: error.message }));
     const head = JSON.stringify({
       status,

@@ -42,7 +42,7 @@ app.all('/*', async (request, reply) => {
   const { buyer = '', 'forktree-sample': sample } = request.headers;
   let calls = '';
   if (settings.callees.length > 0) {
-    const { replies, failed } = await callAll(settings.callees, buyer, `{"key":${key},"quantity":${quantity}}`);
+    const { replies, failed } = await callAll(settings.callees, buyer, `{"key":${key},"quantity":${quantity}}`, sample === '1');
     calls = `,"calls":[${replies}]`;
     if (failed) return reply.code(502).type('application/json').send(`{"error":"a call failed"${calls}}\n`);
   }

@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"os"
 	"strings"
+
+	"github.com/forktree/forktree/sdk"
 )
 
 var (
@@ -69,6 +71,9 @@ func call(r *http.Request, url, buyer string, o *order) (reply, error) {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Buyer", buyer)
+	if sdk.IsSample(r) {
+		request.Header.Set("Forktree-Sample", "1")
+	}
 	response, err := caller.Do(request)
 	if err != nil {
 		return reply{}, err

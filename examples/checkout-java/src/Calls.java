@@ -23,16 +23,19 @@ final class Calls {
     }
 
     /** Stops at the first call that fails, and never repeats one. */
-    Result callAll(String buyer, String cart) throws IOException {
+    Result callAll(String buyer, String cart, boolean isSample) throws IOException {
         var text = new StringWriter();
         var replies = new JsonWriter(text);
         replies.setSerializeNulls(false);
         replies.beginArray();
         boolean failed = false;
         for (int n = 0; n < callees.size() && !failed; n++) {
-            HttpRequest request = HttpRequest.newBuilder(callees.get(n)).header("Content-Type", "application/json")
-                    .header("Buyer", buyer + "/" + n).POST(HttpRequest.BodyPublishers.ofString(cart)).build();
-            failed = call(request, replies) != 200;
+            HttpRequest.Builder request = HttpRequest.newBuilder(callees.get(n)).header("Content-Type", "application/json")
+                    .header("Buyer", buyer + "/" + n).POST(HttpRequest.BodyPublishers.ofString(cart));
+            if (isSample) {
+                request.header("Forktree-Sample", "1");
+            }
+            failed = call(request.build(), replies) != 200;
         }
         replies.endArray();
         return new Result(text.toString(), failed);

@@ -77,8 +77,10 @@ public final class Checkout extends AbstractHandler {
             LockSupport.parkNanos(left);
         }
         String buyer = Objects.requireNonNullElse(request.getHeader("Buyer"), "");
+        boolean isSample = "1".equals(request.getHeader("Forktree-Sample"));
         if (calls != null) {
-            Calls.Result called = calls.callAll(buyer, "{\"key\":" + Long.toUnsignedString(key) + ",\"quantity\":" + quantity + "}");
+            String asked = "{\"key\":" + Long.toUnsignedString(key) + ",\"quantity\":" + quantity + "}";
+            Calls.Result called = calls.callAll(buyer, asked, isSample);
             String ending = ",\"calls\":" + called.replies() + "}\n";
             if (called.failed()) {
                 response.setStatus(HttpServletResponse.SC_BAD_GATEWAY);
@@ -87,7 +89,7 @@ public final class Checkout extends AbstractHandler {
             answer = answer.substring(0, answer.lastIndexOf('}')) + ending;
         }
         if (payments != null) {
-            payments.pay(order, buyer, sale.totalCents(), "1".equals(request.getHeader("Forktree-Sample")));
+            payments.pay(order, buyer, sale.totalCents(), isSample);
         }
         return answer;
     }

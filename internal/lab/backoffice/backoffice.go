@@ -127,5 +127,5 @@ func (o *Office) Configure(fn *manifest.Function) {
 	if o.extras.Has(Orders) {
 		fn.Databases = []string{Secret}
 	}
-	fn.Clone.WarmupHosts = slices.Concat(fn.AllowHosts, fn.Databases) // the sample calls them
+	fn.Clone.WarmupHosts = slices.Concat(fn.AllowHosts, fn.Databases, fn.Calls) // the sample calls them
 }
