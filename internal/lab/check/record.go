@@ -9,11 +9,19 @@ import (
 // Record is Attempt for one of the load generator's records, whose times count
 // from start. Records may be replayed from their file after the load has ended.
 func (c *Checker) Record(start time.Time, r load.Record) {
-	c.Attempt(attemptOf(start, r))
+	for _, a := range attemptsOf(start, r) {
+		c.Attempt(a)
+	}
+}
+
+// attemptsOf returns the buyer's, and one for each call that it led to.
+func attemptsOf(start time.Time, r load.Record) []Attempt {
+	attempts := []Attempt{attemptOf(start, r)}
 	for _, call := range r.Calls {
 		call.Node = CallersNode
-		c.Attempt(attemptOf(start, call))
+		attempts = append(attempts, attemptOf(start, call))
 	}
+	return attempts
 }
 
 func attemptOf(start time.Time, r load.Record) Attempt {

@@ -53,3 +53,34 @@ functions: [{name: f, heap_mb: 8, service_ms: 1, quota: 2, traffic: {rps: [[0, 1
 		}
 	}
 }
+
+func TestCalledFunctionsAreScoredThroughTheirCallers(t *testing.T) {
+	s, err := scenario.Parse("x.yaml", []byte(`{fleet: {sites: [2]}, functions: [
+{name: shop, heap_mb: 8, service_ms: 1, quota: 2, calls: [pricing, rates], traffic: {rps: [[0, 100], [30, 100]]}},
+{name: pricing, heap_mb: 8, service_ms: 1, quota: 2}, {name: rates, heap_mb: 8, service_ms: 1, quota: 2}],
+events: [{at_s: 2, do: publish, function: pricing}, {at_s: 2, do: publish, function: rates}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	tally := NewTally(s)
+	for due := time.Duration(0); due < s.Duration(); due += 10 * time.Millisecond {
+		version := 1 + int(due/(20*time.Second))
+		tally.Add(0, 0, due, time.Millisecond, Good)
+		tally.AddVersion(0, 0, due, time.Millisecond, 1, DataRead{1, version}, DataRead{2, version})
+	}
+	published := FunctionObservations{Executions: 3000, Published: map[int]PublishObservation{2: {Ended: 3 * time.Second}}}
+	// A buyer is lost once, whether one callee's data was old or both.
+	for _, seen := range []map[string]FunctionObservations{{"rates": published}, {"pricing": published, "rates": published}} {
+		r := Build(s, tally, Observations{Functions: seen})
+		shop, rates := r.Functions["shop"], r.Functions["rates"]
+		if shop.Stale != 300 || r.LostPct != 10 {
+			t.Errorf("%d answers were stale, and %v%% lost", shop.Stale, r.LostPct)
+		}
+		if rates.Offered != 0 || rates.Called != 3000 || rates.ExecutionsPerRequest != 1 || *rates.Publishes[0].FreshS != 18 {
+			t.Errorf("rates had %d buyers and %d calls, each run %v times; %v", rates.Offered, rates.Called, rates.ExecutionsPerRequest, rates.Publishes)
+		}
+		if err := r.Write(t.TempDir()); err != nil {
+			t.Error(err)
+		}
+	}
+}
