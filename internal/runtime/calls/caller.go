@@ -60,7 +60,7 @@ type Origin struct {
 type Request struct {
 	Origin
 	caller    *Caller
-	id        []byte // nil for the node's own: a sample, a hook or a probe
+	id        []byte
 	sample    bool
 	inherited timedTerms // zero unless it is a call itself
 	began     time.Time
@@ -82,6 +82,9 @@ func (c *Caller) Expect(ctx context.Context, encoded []byte) *Request {
 	return r
 }
 
+// fromNode reports whether it is the node's own: a sample, a hook or a probe. A warm-up gives its samples ids, as a gateway would.
+func (r *Request) fromNode() bool { return r.id == nil || r.sample && r.inherited.Depth == 0 }
+
 // StopClock is for a request whose timeout does not run from its beginning, as during an upload or a stream.
 func (r *Request) StopClock() {
 	if r == nil {
@@ -100,7 +103,7 @@ func (r *Request) Begin() {
 	r.caller.mu.Lock()
 	defer r.caller.mu.Unlock()
 	r.began = time.Now()
-	if r.id != nil {
+	if !r.fromNode() {
 		r.caller.startsUntil = time.Time{}
 	}
 	r.caller.open = append(r.caller.open, r)
@@ -125,7 +128,7 @@ func (r *Request) terms(now time.Time, ownPriority int) chain.Terms {
 		left -= now.Sub(r.began)
 	}
 	if r.inherited.Depth == 0 {
-		return chain.Terms{Priority: ownPriority, Left: left, Starting: r.id == nil}
+		return chain.Terms{Priority: ownPriority, Left: left, Starting: r.fromNode()}
 	}
 	t := r.inherited.asOf(now)
 	if left < t.Left || r.untimed && t.Left <= 0 { // a stream may outlast its caller's timeout, which ends with the answer's head
@@ -201,7 +204,10 @@ func (c *Caller) suspects(clues Clues) (found []*Request) {
 			}
 		}
 	}
-	if found == nil {
+	if found == nil && clues.Sample {
+		found = slices.DeleteFunc(slices.Clone(c.open), func(r *Request) bool { return !r.sample })
+	}
+	if len(found) == 0 {
 		return c.open
 	}
 	return found

@@ -96,3 +96,15 @@ func TestOnlyASampleCanMarkItsCalls(t *testing.T) {
 		t.Error("the mark must go with the calls that the program gives it to, and no others")
 	}
 }
+
+func TestASamplesCallIsPartOfAStart(t *testing.T) {
+	c := newCaller()
+	begin(t.Context(), c, http.Header{"Forktree-Request-Id": {"a"}, abi.SampleHeader: {"1"}})
+	if made := c.BeginCall(Clues{}, nil); !made.Terms.Starting {
+		t.Error("a sample with an id was taken for a client's request")
+	}
+	begin(t.Context(), c, clients("b"))
+	if made := c.BeginCall(Clues{Sample: true}, nil); !made.Terms.Starting {
+		t.Error("a call with the sample's mark was taken for that of the client's request beside it")
+	}
+}
