@@ -314,6 +314,8 @@ type SitePlan struct {
 	Unpinned int  `cbor:",omitempty"` // under a hold that names nodes, the part of the floor that any node may run
 	Spill    []route.Site
 	Further  []route.Site `cbor:",omitempty"` // the other sites that serve, while a node is Lost
+	// Attainable is the rights that the site would have if demand filled the quota, or 0 if the lead has not said.
+	Attainable int `cbor:",omitempty"`
 	// Overflow is the busy instances that other sites need here, because they are full.
 	Overflow float64 `cbor:",omitempty"`
 	// Inflow is the same by the forecast of their rates.

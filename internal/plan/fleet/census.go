@@ -132,6 +132,7 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	c.planKeeps(hold)
 	c.divideStaged()
 	c.planCapacity()
+	c.planAttainable()
 	c.planOverflow()
 	c.planClaims()
 	c.planSpill()

@@ -138,10 +138,16 @@ func (s *survey) withSpare(forecast float64) (instances float64, why string) {
 	instances, why = forecast/tuning.TargetFill-float64(lent), "its holders would have little room left for local forks"
 	if s.entry.Surging() && s.Now > s.quietAt+tuning.OnsetSettles {
 		feared := demand.Staff(tuning.SurgeFactor * s.entry.Forecast(0) * cmp.Or(s.calmService, s.service).Seconds())
-		feared = min(feared, float64(s.fn.Quota))
+		feared = min(feared, float64(s.attainable()))
 		if feared > instances {
 			return feared, "demand is surging"
 		}
 	}
 	return instances, why
+}
+
+// attainable is the most instances that the site can come to have rights for, while the other sites need theirs.
+func (s *survey) attainable() int {
+	rights := s.total(func(n *surveyed) int { return n.Rights })
+	return min(s.fn.Quota, max(rights, cmp.Or(s.plan.Attainable, s.fn.Quota)))
 }
