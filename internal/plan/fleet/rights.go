@@ -42,6 +42,7 @@ func (c *census) moveRights(hold plan.Hold) {
 			s.plan.Recall, s.plan.Retain = true, a.Most
 		}
 	}
+	c.limitExposure(accounts)
 	var leaving []quota.Move
 	if surplus > 0 {
 		leaving = []quota.Move{{To: quota.Nobody, Count: surplus}}

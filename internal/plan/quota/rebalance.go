@@ -17,6 +17,16 @@ type Account struct {
 	Useful int // room on nodes that have the image, or soon will
 	Room   int
 	Most   int // that it may have, even of those in use; 0 for no limit
+	Share  int // of a site: see SiteShare. Spare rights go beyond it only if no other has room for them
+}
+
+// spendable is the rights that the account should have in hand for local forks.
+func (a Account) spendable() int { return min(a.Useful, cmp.Or(a.Share, a.Useful)) }
+
+// hoards leaves a margin, so that noise in the demand moves nothing.
+func (a Account) hoards(goal int) bool {
+	overShare := a.Share > 0 && goal <= max(a.Share, a.Needed, a.Used) && a.Held > max(goal+a.Needed/8, a.Share)
+	return overShare || a.Held > goal+goal/4+1 && a.Held > a.Useful
 }
 
 // Exceeds says that the account's instances use more rights than it may have.
@@ -48,7 +58,7 @@ func Rebalance(accounts []Account, leaving []Move) []Move {
 
 	hoarding := false
 	for i, a := range accounts {
-		hoarding = hoarding || a.Held > goals[i]+goals[i]/4+1 && a.Held > a.Useful
+		hoarding = hoarding || a.hoards(goals[i])
 	}
 	var donors []Move
 	for i, a := range accounts {
@@ -57,7 +67,7 @@ func Rebalance(accounts []Account, leaving []Move) []Move {
 			donors = append(donors, Move{From: a.Name, Count: a.Held - goal})
 		}
 		if !hoarding {
-			goal = min(goal, max(a.Needed, a.Useful))
+			goal = min(goal, max(a.Needed, a.spendable()))
 		}
 		if goal > a.Held {
 			wanted = append(wanted, Move{To: a.Name, Count: goal - a.Held})
@@ -97,7 +107,8 @@ func goalsFor(total int, accounts []Account) []int {
 		func(a Account) (int, float64) { return min(a.Used, a.Held), float64(a.Room) },
 		func(a Account) (int, float64) { return a.First, float64(a.First) },
 		func(a Account) (int, float64) { return a.Needed, float64(a.Needed) },
-		func(a Account) (int, float64) { return a.Useful, float64(a.Useful) },
+		func(a Account) (int, float64) { return a.spendable(), float64(a.spendable()) },
+		func(a Account) (int, float64) { return min(a.Share, a.Room), float64(a.Room) },
 		func(a Account) (int, float64) { return total, float64(a.Room) },
 	}
 	goals := make([]int, len(accounts))
