@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/standby"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -23,6 +24,8 @@ type Planner struct {
 	policy    plan.Policy
 	random    *rand.Rand
 	states    map[string]*function
+	weights   map[string]standby.Weight
+	weighAt   time.Duration
 	standbyAt time.Duration // when standby copies may next be ordered
 	surgedAt  time.Duration // when any function's demand last surged
 	steppedAt time.Duration

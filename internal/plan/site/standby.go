@@ -61,6 +61,7 @@ func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
 	for _, s := range surveys {
 		s.followStandbyCopies(stop)
 	}
+	p.weighFunctions()
 	sites := p.standbySites(surveys)
 	worths := sites[memory].Worths()
 	if p.Now >= p.standbyAt && !stop {
@@ -162,16 +163,29 @@ func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
 	}
 	share := float64(len(p.Fleet.Nodes(p.Site))) / float64(p.Fleet.Size())
 	for f, s := range surveys {
-		demand := standby.Demand(s.fn.Quota, s.fn.Scheduled, share, s.standby.peak.Update(p.Now, s.want))
+		weight := p.weights[s.fn.Name]
+		demand := standby.Demand(max(s.fn.Quota, weight.Quota), max(s.fn.Scheduled, weight.Scheduled), share, s.standby.peak.Update(p.Now, s.want))
 		bytes := [tiers]int64{memory: s.fn.ImageBytes, disk: s.fn.FileBytes}
 		for t := range tiers {
-			sites[t].Functions = append(sites[t].Functions, standby.Function{Bytes: bytes[t], Demand: demand, Quota: s.fn.Quota})
+			sites[t].Functions = append(sites[t].Functions, standby.Function{Bytes: bytes[t], Demand: demand, Quota: s.fn.Quota, Rank: weight.Rank})
 			for _, n := range s.members {
 				sites[t].Nodes[n.index].Holds[f] = s.planned(n, t)
 			}
 		}
 	}
 	return sites
+}
+
+// weighFunctions follows changes of the catalog. Nothing waits for them, so it does not look at every step.
+func (p *step) weighFunctions() {
+	if p.Now < p.weighAt {
+		return
+	}
+	functions := make(map[string]standby.Declared, len(p.Deployed))
+	for _, fn := range p.Deployed {
+		functions[fn.Name] = standby.Declared{Priority: fn.Priority, Quota: fn.Quota, Scheduled: fn.Scheduled, Calls: fn.Calls}
+	}
+	p.weights, p.weighAt = standby.Weigh(functions), p.Now+tuning.IdlePeriod
 }
 
 // improveStandby orders the copies that can start now. Memory comes first, and never waits for a copy to a disk.

@@ -4,6 +4,7 @@
 // A site's first copy of an image is worth more than any second copy, since the
 // site can feed itself from it. Beyond that, the k-th copy is worth the function's
 // demand divided by k, for each byte. So copies come to be in proportion to demand.
+// A higher priority gets its first copy before a lower one does, and more of the further ones.
 //
 // Memory is planned first. A cached copy is then worth most on a node that lacks the image in memory, so that between
 // the two tiers as many nodes as possible can start each function without the network.
@@ -11,6 +12,7 @@ package standby
 
 import (
 	"cmp"
+	"math"
 )
 
 // DefaultMB is a node's standby memory unless it is told otherwise, and DefaultCacheMB its disk cache.
@@ -22,6 +24,8 @@ const (
 	// Demand can take any image out of memory, and a restart takes all. So a site's first copy on a disk is worth
 	// firstOnDisk more however many are in memory, and the k-th backup/k more.
 	firstOnDisk, backup = 1, 0.25
+	// topWeight is how many times a further copy of the highest priority is worth one of the lowest.
+	topWeight = 4
 	// margin is how much more a copy must be worth than one that it displaces, so
 	// that a small change in demand moves nothing.
 	margin = 1.25
@@ -32,6 +36,7 @@ type Function struct {
 	Bytes  int64
 	Demand float64 // see Demand
 	Quota  int
+	Rank   float64 // see Weight
 }
 
 // Demand weighs a function, in instances. The quota says what may come, the site's
@@ -117,14 +122,14 @@ func (s Site) worth(supplies []supply, f int, n Node) float64 {
 	if s.Disk {
 		gain += others.gainOfDisk()
 	}
-	return gain * fn.Demand / float64(max(fn.Bytes, 1))
+	return gain * (1 + (topWeight-1)*fn.Rank) * fn.Demand / float64(max(fn.Bytes, 1))
 }
 
 // gainOfNode weighs one more node that can start the function without the network.
 func (s supply) gainOfNode(fn Function) float64 {
 	switch {
 	case s.copies == 0:
-		return firstCopy
+		return firstCopy * math.Pow(firstCopy, fn.Rank)
 	case s.enoughFor(fn):
 		return surplusCopy / float64(s.copies+1)
 	}
