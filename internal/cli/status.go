@@ -20,7 +20,8 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "List the nodes and functions, and what is wrong with them",
 		Long: `List the nodes and functions, and estimate how many instances each function would have, and
-how soon, if it needed its whole quota now. The command fails if a node, etcd or one of
+how soon, if it needed its whole quota now. It also says what is left if all functions rise
+together, or if a site is lost. The command fails if a node, etcd or one of
 its voters does not answer, if a node is behind or still serves a replaced revision, or if a
 function cannot start, or cannot have its min or its open windows.`,
 		Example: `  forktree status
@@ -147,6 +148,9 @@ func printReadiness(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	for _, r := range status.Readiness {
 		fmt.Fprintf(w, "  %s: %s\n", r.Function, r.Text)
+		if r.LostSite != nil {
+			fmt.Fprintf(w, "    %s\n", r.LostSite.Text)
+		}
 	}
 }
 

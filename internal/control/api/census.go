@@ -20,13 +20,14 @@ type census struct {
 	supplied    map[string]bool     // the snapshots that some node can supply
 	holders     map[string][]string // by snapshot, the nodes that store it or are still reading it
 	claims      map[time.Time]*claims
+	yields      map[yieldKey]yield
 }
 
 // newCensus takes the one function that the nodes were asked about, or "" for all.
 func newCensus(view *catalog.View, status *apiv1.StatusResponse, now time.Time, function string) census {
 	c := census{
 		view: view, status: status, now: now, live: map[string]int{}, ready: map[string]int{},
-		supplied: map[string]bool{}, holders: map[string][]string{}, claims: map[time.Time]*claims{},
+		supplied: map[string]bool{}, holders: map[string][]string{}, claims: map[time.Time]*claims{}, yields: map[yieldKey]yield{},
 	}
 	if _, deployed := view.Functions[function]; deployed {
 		c.names = []string{function}
@@ -75,4 +76,37 @@ func (c census) claimsAt(at time.Time) *claims {
 		c.claims[at] = all
 	}
 	return c.claims[at]
+}
+
+// A yield is the room that instances of lower priorities would give up.
+type yield struct {
+	byNode map[string]int
+	total  int
+}
+
+type yieldKey struct {
+	priority int
+	at       time.Time
+}
+
+// yieldedTo leaves each function its minimum, and one instance at least.
+func (c census) yieldedTo(fn catalog.Function, at time.Time) yield {
+	key := yieldKey{fn.Spec.Priority, at}
+	if y, known := c.yields[key]; known {
+		return y
+	}
+	y, kept := yield{byNode: map[string]int{}}, map[string]int{}
+	for _, node := range c.status.Nodes {
+		for _, instance := range node.Instances {
+			other := c.view.Functions[instance.Function]
+			if other.Spec.Priority >= key.priority || kept[instance.Function] < max(1, minimum(other, at)) {
+				kept[instance.Function]++
+				continue
+			}
+			y.byNode[node.Name]++
+			y.total++
+		}
+	}
+	c.yields[key] = y
+	return y
 }

@@ -34,17 +34,23 @@ func estimateReadiness(view *catalog.View, fn catalog.Function, answers map[stri
 // readiness has an estimate for each function.
 func (c census) readiness() (list []*apiv1.Readiness) {
 	for _, name := range c.names {
-		answers := map[string]readiness.Node{}
+		answers, yielded := map[string]readiness.Node{}, c.yieldedTo(c.view.Functions[name], c.now)
 		for _, node := range c.status.Nodes {
 			r := node.Functions[name].GetReadiness()
+			most := int(r.GetMost())
+			if member, _ := c.view.Member(node.Name); r != nil && node.Functions[name].LastFailure == "" {
+				most = max(most, min(most+yielded.byNode[node.Name], fitting(member, node.Functions[name])))
+			}
 			answers[node.Name] = readiness.Node{
-				Ready: int(r.GetReady()), Most: int(r.GetMost()), Rights: int(node.Functions[name].GetRights()),
+				Ready: int(r.GetReady()), Most: most, Rights: int(node.Functions[name].GetRights()),
 				InMemory: r.GetInMemory(), Stored: r.GetStored(),
 				Start: r.GetStart().AsDuration(), Copy: r.GetCopy().AsDuration(), Load: r.GetLoad().AsDuration(),
 			}
 		}
 		list = append(list, estimateReadiness(c.view, c.view.Functions[name], answers, c.status.CatalogError != ""))
 	}
+	c.addLostSite(list)
+	c.addTogether(list)
 	return list
 }
 

@@ -46,7 +46,8 @@ func (s *Server) AddWindow(ctx context.Context, request *apiv1.AddWindowRequest)
 		return nil, err
 	}
 	added := s.describeWindow(asked.Function, w)
-	added.Warnings = s.shortfallsOf(ctx, asked.Function)
+	status := s.takeCensusOf(ctx, asked.Function)
+	added.Warnings = append(shortfallTexts(status, asked.Function), lostSiteWarnings(s.config.Catalog.View(), status, asked.Function, w)...)
 	return added, nil
 }
 

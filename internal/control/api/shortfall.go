@@ -18,7 +18,11 @@ func (s *Server) shortfallsOf(ctx context.Context, function string) (warnings []
 	if fn := s.config.Catalog.View().Functions[function]; fn.Spec.Min == 0 && len(fn.Windows) == 0 {
 		return nil
 	}
-	for _, shortfall := range s.takeCensusOf(ctx, function).Shortfalls {
+	return shortfallTexts(s.takeCensusOf(ctx, function), function)
+}
+
+func shortfallTexts(status *apiv1.StatusResponse, function string) (warnings []string) {
+	for _, shortfall := range status.Shortfalls {
 		if shortfall.Function == function {
 			warnings = append(warnings, shortfall.Text)
 		}
@@ -86,8 +90,8 @@ func describeMinimum(fn catalog.Function, at time.Time) string {
 }
 
 // capacity returns the most instances that a function can have at a time, and
-// words the tightest limit. No function gives up room for another, so the others
-// are taken to keep what they have, and to get their own minimums.
+// words the tightest limit. The others are taken to get their own minimums,
+// and to keep what they have unless their priority is lower.
 func (c census) capacity(fn catalog.Function, at time.Time) (most int, why string) {
 	name := fn.Spec.Name
 	most, why = fn.Spec.Quota, fmt.Sprintf("its quota is %d", fn.Spec.Quota)
@@ -96,36 +100,28 @@ func (c census) capacity(fn catalog.Function, at time.Time) (most int, why strin
 			most, why = to, fmt.Sprintf(format, args...)
 		}
 	}
-	stranded := 0
-	for _, rights := range c.status.Stranded {
-		if rights.Function == name {
-			stranded += int(rights.Count)
-		}
-	}
+	stranded := strandedOf(c.status, name)
 	limit(fn.Spec.Quota-stranded, "nodes that do not answer hold %d of its quota of %d", stranded, fn.Spec.Quota)
 
-	room, fitting, free := 0, 0, 0
+	room, fit, free, yielded := 0, 0, 0, c.yieldedTo(fn, at)
 	for _, node := range c.status.Nodes {
 		member, _ := c.view.Member(node.Name)
 		if node.Draining {
 			continue
 		}
-		fits, left := member.Room, member.Room
-		if state := node.Functions[name]; state != nil && state.Ceiling != nil {
-			fits = min(fits, int(*state.Ceiling))
-		}
+		fits, left := fitting(member, node.Functions[name]), member.Room+yielded.byNode[node.Name]
 		for _, instance := range node.Instances {
 			if instance.Function != name {
 				left--
 			}
 		}
-		room, fitting, free = room+member.Room, fitting+fits, free+min(fits, left)
+		room, fit, free = room+member.Room, fit+fits, free+min(fits, left)
 	}
 	limit(room, "the nodes in service have room for %d; add nodes, or raise their --room", room)
-	limit(fitting, "the nodes in service have the memory and the software for %d; `forktree events` shows any that is unfit", fitting)
+	limit(fit, "the nodes in service have the memory and the software for %d; `forktree events` shows any that is unfit", fit)
 
 	claimed := c.claimsAt(at)
-	taken := claimed.total - claimed.each[name]
+	taken := claimed.total - claimed.each[name] - yielded.total
 	others := slices.DeleteFunc(slices.Clone(claimed.names[:min(len(claimed.names), 9)]), func(other string) bool { return other == name })
 	left := max(min(free, room-taken), 0)
 	limit(left, "other functions (%s) leave it room for %d of the fleet's %d; lower their quotas, or add nodes",

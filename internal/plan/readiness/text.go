@@ -56,3 +56,24 @@ func (e Estimate) atOnceTime() string {
 }
 
 func seconds(d time.Duration) string { return fmt.Sprintf("%.1f s", d.Seconds()) }
+
+// String words the loss for an operator.
+func (l Loss) String() string {
+	remedy := "more room in the other sites"
+	if l.QuotaNeeded > 0 {
+		remedy = fmt.Sprintf("a quota of %d", l.QuotaNeeded)
+	}
+	text := fmt.Sprintf("a peak of %d survives the loss of site %s", l.Surviving, l.Site)
+	if l.Surviving >= l.Peak {
+		return text
+	}
+	return fmt.Sprintf("%s (one of %d would need %s)", text, l.Peak, remedy)
+}
+
+// IfAllRise is what to add to the words for a function that would get more by itself than together with the others.
+func IfAllRise(together, alone int) string {
+	if together >= alone {
+		return ""
+	}
+	return fmt.Sprintf("; room for %d if all functions rise together", together)
+}

@@ -1811,8 +1811,12 @@ type Readiness struct {
 	// Why most is under the quota: room, stranded, etcd or snapshot. Otherwise empty.
 	Limit string `protobuf:"bytes,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	// No node has timed a start, or a copy for demand, so the seconds are a guess.
-	StartGuessed  bool `protobuf:"varint,10,opt,name=start_guessed,json=startGuessed,proto3" json:"start_guessed,omitempty"`
-	CopyGuessed   bool `protobuf:"varint,11,opt,name=copy_guessed,json=copyGuessed,proto3" json:"copy_guessed,omitempty"`
+	StartGuessed bool `protobuf:"varint,10,opt,name=start_guessed,json=startGuessed,proto3" json:"start_guessed,omitempty"`
+	CopyGuessed  bool `protobuf:"varint,11,opt,name=copy_guessed,json=copyGuessed,proto3" json:"copy_guessed,omitempty"`
+	// Its part of most, if all functions needed their quotas at once.
+	Together int32 `protobuf:"varint,12,opt,name=together,proto3" json:"together,omitempty"`
+	// Absent with a single site.
+	LostSite      *LostSite `protobuf:"bytes,13,opt,name=lost_site,json=lostSite,proto3" json:"lost_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1924,6 +1928,101 @@ func (x *Readiness) GetCopyGuessed() bool {
 	return false
 }
 
+func (x *Readiness) GetTogether() int32 {
+	if x != nil {
+		return x.Together
+	}
+	return 0
+}
+
+func (x *Readiness) GetLostSite() *LostSite {
+	if x != nil {
+		return x.LostSite
+	}
+	return nil
+}
+
+// LostSite is what a function keeps if the site that matters most to it is lost at the peak.
+type LostSite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// For people to read.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// The highest peak, in instances, that the other sites can carry without that site's rights and room.
+	Surviving int32 `protobuf:"varint,3,opt,name=surviving,proto3" json:"surviving,omitempty"`
+	// The same, if all functions peak at once.
+	Together int32 `protobuf:"varint,4,opt,name=together,proto3" json:"together,omitempty"`
+	// The quota with which a peak as high as the present quota would survive; 0 if the other sites lack the room.
+	QuotaNeeded   int32 `protobuf:"varint,5,opt,name=quota_needed,json=quotaNeeded,proto3" json:"quota_needed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostSite) Reset() {
+	*x = LostSite{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostSite) ProtoMessage() {}
+
+func (x *LostSite) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostSite.ProtoReflect.Descriptor instead.
+func (*LostSite) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *LostSite) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *LostSite) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *LostSite) GetSurviving() int32 {
+	if x != nil {
+		return x.Surviving
+	}
+	return 0
+}
+
+func (x *LostSite) GetTogether() int32 {
+	if x != nil {
+		return x.Together
+	}
+	return 0
+}
+
+func (x *LostSite) GetQuotaNeeded() int32 {
+	if x != nil {
+		return x.QuotaNeeded
+	}
+	return 0
+}
+
 // A Shortfall is something that a function asks for and the fleet cannot give.
 type Shortfall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1938,7 +2037,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2049,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2062,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Shortfall) GetFunction() string {
@@ -1998,7 +2097,7 @@ type StrandedRights struct {
 
 func (x *StrandedRights) Reset() {
 	*x = StrandedRights{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2109,7 @@ func (x *StrandedRights) String() string {
 func (*StrandedRights) ProtoMessage() {}
 
 func (x *StrandedRights) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2122,7 @@ func (x *StrandedRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedRights.ProtoReflect.Descriptor instead.
 func (*StrandedRights) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StrandedRights) GetNode() string {
@@ -2059,7 +2158,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2170,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2183,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2116,7 +2215,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2227,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2240,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{31}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 type DashboardRequest struct {
@@ -2152,7 +2251,7 @@ type DashboardRequest struct {
 
 func (x *DashboardRequest) Reset() {
 	*x = DashboardRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2263,7 @@ func (x *DashboardRequest) String() string {
 func (*DashboardRequest) ProtoMessage() {}
 
 func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2276,7 @@ func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardRequest.ProtoReflect.Descriptor instead.
 func (*DashboardRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{32}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 type DashboardResponse struct {
@@ -2189,7 +2288,7 @@ type DashboardResponse struct {
 
 func (x *DashboardResponse) Reset() {
 	*x = DashboardResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[33]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2300,7 @@ func (x *DashboardResponse) String() string {
 func (*DashboardResponse) ProtoMessage() {}
 
 func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[33]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2313,7 @@ func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardResponse.ProtoReflect.Descriptor instead.
 func (*DashboardResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{33}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DashboardResponse) GetPath() string {
@@ -2366,7 +2465,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\tR\x04text\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\bR\x06silent\x12\x1b\n" +
-	"\tmay_serve\x18\x05 \x01(\bR\bmayServe\"\xbf\x02\n" +
+	"\tmay_serve\x18\x05 \x01(\bR\bmayServe\"\x8f\x03\n" +
 	"\tReadiness\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
@@ -2379,7 +2478,15 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x05limit\x18\t \x01(\tR\x05limit\x12#\n" +
 	"\rstart_guessed\x18\n" +
 	" \x01(\bR\fstartGuessed\x12!\n" +
-	"\fcopy_guessed\x18\v \x01(\bR\vcopyGuessed\"S\n" +
+	"\fcopy_guessed\x18\v \x01(\bR\vcopyGuessed\x12\x1a\n" +
+	"\btogether\x18\f \x01(\x05R\btogether\x122\n" +
+	"\tlost_site\x18\r \x01(\v2\x15.forktree.v1.LostSiteR\blostSite\"\x8f\x01\n" +
+	"\bLostSite\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1c\n" +
+	"\tsurviving\x18\x03 \x01(\x05R\tsurviving\x12\x1a\n" +
+	"\btogether\x18\x04 \x01(\x05R\btogether\x12!\n" +
+	"\fquota_needed\x18\x05 \x01(\x05R\vquotaNeeded\"S\n" +
 	"\tShortfall\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
@@ -2424,7 +2531,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -2454,77 +2561,79 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*VoterFault)(nil),            // 25: forktree.v1.VoterFault
 	(*Laggard)(nil),               // 26: forktree.v1.Laggard
 	(*Readiness)(nil),             // 27: forktree.v1.Readiness
-	(*Shortfall)(nil),             // 28: forktree.v1.Shortfall
-	(*StrandedRights)(nil),        // 29: forktree.v1.StrandedRights
-	(*RemoveNodeRequest)(nil),     // 30: forktree.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 31: forktree.v1.RemoveNodeResponse
-	(*DashboardRequest)(nil),      // 32: forktree.v1.DashboardRequest
-	(*DashboardResponse)(nil),     // 33: forktree.v1.DashboardResponse
-	nil,                           // 34: forktree.v1.MembersResponse.HostsEntry
-	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
-	(*Instance)(nil),              // 37: forktree.v1.Instance
-	(*Image)(nil),                 // 38: forktree.v1.Image
-	(*Event)(nil),                 // 39: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 40: forktree.v1.NodeStatusResponse
+	(*LostSite)(nil),              // 28: forktree.v1.LostSite
+	(*Shortfall)(nil),             // 29: forktree.v1.Shortfall
+	(*StrandedRights)(nil),        // 30: forktree.v1.StrandedRights
+	(*RemoveNodeRequest)(nil),     // 31: forktree.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 32: forktree.v1.RemoveNodeResponse
+	(*DashboardRequest)(nil),      // 33: forktree.v1.DashboardRequest
+	(*DashboardResponse)(nil),     // 34: forktree.v1.DashboardResponse
+	nil,                           // 35: forktree.v1.MembersResponse.HostsEntry
+	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
+	(*Instance)(nil),              // 38: forktree.v1.Instance
+	(*Image)(nil),                 // 39: forktree.v1.Image
+	(*Event)(nil),                 // 40: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 41: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	35, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	35, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	36, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	36, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
 	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	35, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	36, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	36, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	37, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
 	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	37, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	38, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	38, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	39, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
 	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	39, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	37, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	40, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	38, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
 	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
 	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
-	34, // 16: forktree.v1.MembersResponse.hosts:type_name -> forktree.v1.MembersResponse.HostsEntry
+	35, // 16: forktree.v1.MembersResponse.hosts:type_name -> forktree.v1.MembersResponse.HostsEntry
 	20, // 17: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	40, // 18: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	41, // 18: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
 	15, // 19: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 20: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	29, // 21: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	28, // 22: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
+	30, // 21: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	29, // 22: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
 	27, // 23: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
 	26, // 24: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
 	25, // 25: forktree.v1.StatusResponse.voter_faults:type_name -> forktree.v1.VoterFault
-	0,  // 26: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
-	1,  // 27: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
-	3,  // 28: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
-	5,  // 29: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	8,  // 30: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	11, // 31: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	13, // 32: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	16, // 33: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	18, // 34: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	21, // 35: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	23, // 36: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	32, // 37: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
-	30, // 38: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 39: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 40: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 41: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 42: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 43: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 44: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 45: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 46: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 47: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 48: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	33, // 49: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
-	31, // 50: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	39, // [39:51] is the sub-list for method output_type
-	27, // [27:39] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 26: forktree.v1.Readiness.lost_site:type_name -> forktree.v1.LostSite
+	0,  // 27: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 28: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 29: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 30: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 31: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 32: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 33: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 34: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 35: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 36: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 37: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	33, // 38: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	31, // 39: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 40: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 41: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 42: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 43: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 44: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 45: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 46: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 47: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 48: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 49: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	34, // 50: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	32, // 51: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	40, // [40:52] is the sub-list for method output_type
+	28, // [28:40] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -2540,7 +2649,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,28 @@
+package api
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+func TestRoomThatALowerPriorityWouldGiveUpCounts(t *testing.T) {
+	for priority, want := range map[int]int{-1: 0, 0: 0, 1: 4} {
+		view := &catalog.View{
+			Members: []catalog.Member{{Name: "a", Room: 6}},
+			Functions: map[string]catalog.Function{
+				"shop":    {Spec: manifest.Function{Name: "shop", Quota: 6, Priority: priority}},
+				"reports": {Spec: manifest.Function{Name: "reports", Quota: 6, Min: 2}},
+			},
+		}
+		full := &apiv1.NodeStatusResponse{Name: "a", Instances: slices.Repeat([]*apiv1.Instance{{Function: "reports", Ready: true}}, 6)}
+		fleet := newCensus(view, &apiv1.StatusResponse{Nodes: []*apiv1.NodeStatusResponse{full}}, time.Time{}, "")
+		if got, why := fleet.capacity(view.Functions["shop"], fleet.now); got != want {
+			t.Errorf("priority %d can have %d instances, want %d: %s", priority, got, want, why)
+		}
+	}
+}
