@@ -64,7 +64,7 @@ func (p *SitePlan) IsNews(was *SitePlan) bool {
 			magnitude := time.Duration(bits.Len64(uint64(site.RoundTrip / (4 * time.Millisecond))))
 			spill = append(spill, route.Site{Nodes: site.Nodes, RoundTrip: magnitude})
 		}
-		p.Outlook.FleetRoom, p.Spill = 0, spill
+		p.Outlook.FleetRoom, p.Attainable, p.Spill = 0, 0, spill
 	})
 }
 
