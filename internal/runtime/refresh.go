@@ -15,5 +15,5 @@ type Refresher interface {
 	// the function's refresh hook, and captures the result as Warm does. Memory
 	// that the hook did not write stays as it was, and where it was. A runtime
 	// that has no such hook may start the function afresh from the image's files.
-	Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)
+	Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress Progress) (snapshot.Contents, io.Closer, error)
 }

@@ -20,17 +20,17 @@ import (
 type Runtime interface {
 	// Package is Warm for a function that is not cloned. It tries one replica, and returns
 	// contents that hold the artifact and no process. No two calls give the same contents.
-	Package(ctx context.Context, fn manifest.Function, artifact []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)
+	Package(ctx context.Context, fn manifest.Function, artifact Artifact, progress Progress) (snapshot.Contents, io.Closer, error)
 
 	// Start is Clone for a replica. It takes a whole image, from Package or from Warm.
 	Start(ctx context.Context, spec CloneSpec) (Instance, error)
 
 	// Artifact returns what Package or Warm made a whole image from.
-	Artifact(ctx context.Context, img *image.Image) ([]byte, error)
+	Artifact(ctx context.Context, img *image.Image) (Artifact, error)
 
 	// Warm cold-starts the function in a process of its own and captures it.
 	// The contents stay readable until the closer is closed.
-	Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)
+	Warm(ctx context.Context, fn manifest.Function, artifact Artifact, progress Progress) (snapshot.Contents, io.Closer, error)
 
 	// Clone starts one process from an image, which may still be arriving. It
 	// returns once the after-clone hook has run. When it returns an error, no
@@ -42,6 +42,9 @@ type Runtime interface {
 
 	Close() error
 }
+
+// An Artifact is a function's code, which only its runtime can read: a WebAssembly module, or a server's files.
+type Artifact []byte
 
 // MaxArtifactBytes bounds what a client may send for a deploy.
 const MaxArtifactBytes = 16 << 30

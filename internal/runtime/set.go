@@ -22,7 +22,7 @@ func (s Set) named(name string) (Runtime, error) {
 	return nil, fmt.Errorf("this node does not know the runtime %q; upgrade forktree on it", name)
 }
 
-func (s Set) Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+func (s Set) Warm(ctx context.Context, fn manifest.Function, artifact Artifact, progress Progress) (snapshot.Contents, io.Closer, error) {
 	r, err := s.named(fn.Runtime)
 	if err != nil {
 		return snapshot.Contents{}, nil, err
@@ -30,7 +30,7 @@ func (s Set) Warm(ctx context.Context, fn manifest.Function, artifact []byte, pr
 	return r.Warm(ctx, fn, artifact, progress)
 }
 
-func (s Set) Package(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+func (s Set) Package(ctx context.Context, fn manifest.Function, artifact Artifact, progress Progress) (snapshot.Contents, io.Closer, error) {
 	r, err := s.named(fn.Runtime)
 	if err != nil {
 		return snapshot.Contents{}, nil, err
@@ -46,7 +46,7 @@ func (s Set) Start(ctx context.Context, spec CloneSpec) (Instance, error) {
 	return r.Start(ctx, spec)
 }
 
-func (s Set) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
+func (s Set) Artifact(ctx context.Context, img *image.Image) (Artifact, error) {
 	r, err := s.named(img.Manifest().Runtime)
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (s Set) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
 }
 
 // Refresh implements Refresher, for the runtimes that do.
-func (s Set) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+func (s Set) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress Progress) (snapshot.Contents, io.Closer, error) {
 	r, able := s[fn.Runtime].(Refresher)
 	if !able {
 		return snapshot.Contents{}, nil, fmt.Errorf("the runtime %q has no refresh hook; deploy the function again", fn.Runtime)

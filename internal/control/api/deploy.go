@@ -55,7 +55,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if !known {
 		s.awaitGateways(ctx, fn.Name)
 	}
-	warn := runtime.Warner(func(step string) { progress.send(step, 0, 0) })
+	warn := runtime.Progress(progress.send).Warn
 	s.warnOfUnfit(ctx, published, warn)
 	warnOfShortAge(published, warn)
 	warnOfOtherLimits(s.config.Catalog.View(), fn, warn)
@@ -101,17 +101,18 @@ type progressStream struct {
 	warnings []string
 }
 
-func (p *progressStream) send(step string, done, total int64) {
+func (p *progressStream) send(note runtime.Note) {
+	step := note.String()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if step == p.step && time.Since(p.sent) < 100*time.Millisecond {
 		return
 	}
-	if warning, ok := runtime.AsWarning(step); ok {
-		p.warnings = append(p.warnings, warning)
+	if note.Warning {
+		p.warnings = append(p.warnings, note.Text)
 	}
 	p.step, p.sent = step, time.Now()
-	p.stream.Send(&apiv1.DeployResponse{Step: step, Done: done, Total: total}) // a client that has gone ends the deploy's context
+	p.stream.Send(&apiv1.DeployResponse{Step: step, Done: note.Done, Total: note.Total}) // a client that has gone ends the deploy's context
 }
 
 func (p *progressStream) finish(published *apiv1.Function) error {

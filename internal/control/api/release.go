@@ -48,7 +48,7 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 	if !deployed { // it has been deleted since
 		return &apiv1.RevisionsResponse{Function: request.Function}, nil
 	}
-	if _, err := s.config.Publisher.AwaitQuota(ctx, changed, func(string, int64, int64) {}); err != nil {
+	if _, err := s.config.Publisher.AwaitQuota(ctx, changed, nil); err != nil {
 		return nil, errorf(connect.CodeFailedPrecondition, "the change of traffic is recorded, but %w", err)
 	}
 	return s.describeRevisions(ctx, changed), nil
@@ -73,7 +73,7 @@ func (s *Server) Refresh(ctx context.Context, request *apiv1.RefreshRequest, str
 	if err != nil {
 		return commandError(err)
 	}
-	s.warnOfUnfit(ctx, published, runtime.Warner(func(step string) { progress.send(step, 0, 0) }))
+	s.warnOfUnfit(ctx, published, runtime.Progress(progress.send).Warn)
 	return progress.finish(describeRevision(published, published.Generation))
 }
 

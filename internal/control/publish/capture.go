@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // captured is a snapshot that has its first stored copy.
@@ -20,13 +21,13 @@ type captured struct {
 }
 
 // start makes a snapshot from a fresh start, and records that start in fn.
-func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout catalog.Rollout, artifact []byte, renewal bool,
-	progress Progress) (captured, error) {
+func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout catalog.Rollout, artifact runtime.Artifact, renewal bool,
+	progress runtime.Progress) (captured, error) {
 	take := p.config.Runtime.Package
 	if fn.Cloned() {
 		take = p.config.Runtime.Warm
 	}
-	c, err := p.capture(ctx, *fn, rollout, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+	c, err := p.capture(ctx, *fn, rollout, progress, func(step runtime.Progress) (snapshot.Contents, io.Closer, error) {
 		p.mark(fn)
 		fn.Start.Renewal = renewal
 		return take(ctx, *fn, artifact, step)
@@ -56,17 +57,17 @@ func (p *Publisher) mark(fn *manifest.Function) {
 }
 
 // A warmUp is a call of the runtime that gives a snapshot's contents.
-type warmUp func(step func(string)) (snapshot.Contents, io.Closer, error)
+type warmUp func(step runtime.Progress) (snapshot.Contents, io.Closer, error)
 
 // capture makes the snapshot, its patches, and their first stored copies.
-func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout catalog.Rollout, progress Progress, run warmUp) (
+func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout catalog.Rollout, progress runtime.Progress, run warmUp) (
 	captured, error) {
-	leave, err := p.warmUps.enter(ctx, fn.MemoryLimitBytes, func() { progress("waiting for another deploy on "+p.config.Name, 0, 0) })
+	leave, err := p.warmUps.enter(ctx, fn.MemoryLimitBytes, func() { progress.Step("waiting for another deploy on " + p.config.Name) })
 	if err != nil {
 		return captured{}, err
 	}
 	defer leave()
-	contents, warm, err := run(func(step string) { progress(step, 0, 0) })
+	contents, warm, err := run(progress)
 	if err != nil {
 		return captured{}, err
 	}
@@ -74,9 +75,9 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 	p.config.Step(StepWarmed)
 
 	step := "storing the snapshot on " + p.config.Name
-	progress(step, 0, 0)
+	progress.Step(step)
 	former := formerOf(p.config.Catalog.View().Functions[fn.Name], rollout)
-	saved, err := p.config.Depot.SaveAfter(ctx, former, contents, func(done, total int64) { progress(step, done, total) })
+	saved, err := p.config.Depot.SaveAfter(ctx, former, contents, func(done, total int64) { progress.Count(step, done, total) })
 	if err != nil {
 		return captured{}, fmt.Errorf("%s: %w", step, err)
 	}

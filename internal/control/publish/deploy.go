@@ -16,14 +16,10 @@ import (
 var ErrOneNode = errors.New("a snapshot is published only once it is stored on two nodes, and this cluster has one; " +
 	"add a node, or start a larger cluster with `forktree up --nodes-per-site 2`")
 
-// Progress hears what a deploy is doing. total is zero when it is unknown. It
-// may be called from several goroutines, but not after Deploy has returned.
-type Progress func(step string, done, total int64)
-
 // Deploy starts a function here, stores its snapshot here and on a second node,
 // and then publishes it in one transaction. After an error the function is as
 // it was, unless the error says otherwise.
-func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact runtime.Artifact, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
 	if err := cmp.Or(fn.Validate(), catalog.CheckSize(fn)); err != nil {
 		return catalog.Function{}, err
 	}
@@ -52,7 +48,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 		artifact = bundle
 	}
 	if preparer, able := p.config.Runtime.(runtime.Preparer); able {
-		if err := preparer.Prepare(ctx, fn, artifact, func(step string) { progress(step, 0, 0) }); err != nil {
+		if err := preparer.Prepare(ctx, fn, artifact, progress); err != nil {
 			return catalog.Function{}, err
 		}
 	}
@@ -64,7 +60,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 }
 
 // release publishes a snapshot that has its first stored copy.
-func (p *Publisher) release(ctx context.Context, fn manifest.Function, c captured, rollout catalog.Rollout, progress Progress) (
+func (p *Publisher) release(ctx context.Context, fn manifest.Function, c captured, rollout catalog.Rollout, progress runtime.Progress) (
 	catalog.Function, error) {
 	m := c.snapshot
 	p.config.Step(StepSaved)
@@ -89,7 +85,7 @@ func (p *Publisher) release(ctx context.Context, fn manifest.Function, c capture
 
 // publish gets both copies promised, and commits unless either node has raised
 // a fence since just before.
-func (p *Publisher) publish(ctx context.Context, fn manifest.Function, c captured, rollout catalog.Rollout, progress Progress) (
+func (p *Publisher) publish(ctx context.Context, fn manifest.Function, c captured, rollout catalog.Rollout, progress runtime.Progress) (
 	catalog.Function, error) {
 	m := c.snapshot
 	rollout.Domain, rollout.Patch = p.config.Domain, c.patch
@@ -109,7 +105,7 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, c capture
 		c.finish()
 	}
 
-	progress("publishing", 0, 0)
+	progress.Step("publishing")
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()
 	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, stored, rollout)

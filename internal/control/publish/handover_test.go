@@ -23,7 +23,7 @@ func TestSmallCopiesAreHandedOverSideBySide(t *testing.T) {
 		node.timing.probe, node.timing.unreachable = defaultTiming.probe, defaultTiming.unreachable
 	}
 	for i := range functions {
-		_, err := leaving.publish(t.Context(), manifest.NewCloned(fmt.Sprint("shop", i)), captured{snapshot: leaving.save(t)}, catalog.Rollout{}, ignoreProgress)
+		_, err := leaving.publish(t.Context(), manifest.NewCloned(fmt.Sprint("shop", i)), captured{snapshot: leaving.save(t)}, catalog.Rollout{}, nil)
 		must(t, err)
 	}
 	f.setDraining(t, "a1")

@@ -43,7 +43,7 @@ func TestNodesWhoseDisksHangHoldUpNoDeploy(t *testing.T) {
 	m.config.Peers = hungDisks{f, map[string]<-chan struct{}{"b1": nil, "b2": nil}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	published, err := m.publish(ctx, manifest.NewCloned("shop"), captured{snapshot: m.save(t)}, catalog.Rollout{}, noProgress)
+	published, err := m.publish(ctx, manifest.NewCloned("shop"), captured{snapshot: m.save(t)}, catalog.Rollout{}, nil)
 	must(t, err)
 	if want := []string{"a1", "a2"}; !slices.Equal(published.Stored, want) || !slices.Equal(f.holders(published.Snapshot), want) {
 		t.Errorf("listed on %v, and stored on %v; want %v", published.Stored, f.holders(published.Snapshot), want)
@@ -100,7 +100,7 @@ func TestNodeWhoseDiskHangsHoldsUpNoRefresh(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	rollout := catalog.Rollout{Base: base, Patch: &catalog.Patch{Base: base, Manifest: m.save(t).Marshal()}}
-	published, err := m.publish(ctx, manifest.NewCloned("shop"), captured{snapshot: m.save(t), patch: rollout.Patch}, rollout, noProgress)
+	published, err := m.publish(ctx, manifest.NewCloned("shop"), captured{snapshot: m.save(t), patch: rollout.Patch}, rollout, nil)
 	if want := []string{"a1", "a2"}; err != nil || !slices.Equal(published.Stored, want) {
 		t.Errorf("listed on %v, %v; want %v", published.Stored, err, want)
 	}

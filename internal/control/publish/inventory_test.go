@@ -16,7 +16,7 @@ func TestOneQuestionATickCoversAllOfAPeersCopies(t *testing.T) {
 	var last snapshot.Manifest
 	for i := range 12 {
 		last = f["a1"].save(t)
-		_, err := f["a1"].publish(t.Context(), manifest.NewCloned(fmt.Sprint("f", i)), captured{snapshot: last}, catalog.Rollout{}, noProgress)
+		_, err := f["a1"].publish(t.Context(), manifest.NewCloned(fmt.Sprint("f", i)), captured{snapshot: last}, catalog.Rollout{}, nil)
 		must(t, err)
 	}
 	f["b1"].calls.Store(0)

@@ -45,7 +45,7 @@ type Config struct {
 
 	// FetchImage turns what a client sent for a container image into the artifact, which lasts until release is called.
 	FetchImage func(ctx context.Context, fn *manifest.Function, sent []byte,
-		progress func(step string, done, total int64)) (artifact []byte, release func(), err error)
+		progress runtime.Progress) (artifact runtime.Artifact, release func(), err error)
 
 	// Step, if set, is called after each of Steps. It lets the lab crash a
 	// node between any two.

@@ -113,7 +113,7 @@ func (m *member) save(t *testing.T) snapshot.Manifest {
 }
 
 func (m *member) publishSaved(t *testing.T, saved snapshot.Manifest) (catalog.Function, error) {
-	return m.publish(t.Context(), manifest.NewCloned("shop"), captured{snapshot: saved}, catalog.Rollout{}, noProgress)
+	return m.publish(t.Context(), manifest.NewCloned("shop"), captured{snapshot: saved}, catalog.Rollout{}, nil)
 }
 
 func (m *member) deploy(t *testing.T) catalog.Function {
@@ -290,7 +290,7 @@ func TestHolderWithoutEtcdStillReplacesALostCopy(t *testing.T) {
 func TestManifestThatLaterRevisionsWouldNotFitBesideIsRefused(t *testing.T) {
 	fn := manifest.NewCloned("shop")
 	fn.Sample.Body = strings.Repeat("x", 600_000)
-	_, err := newFleet(t, "a1")["a1"].Deploy(t.Context(), fn, nil, catalog.Rollout{}, func(string, int64, int64) {})
+	_, err := newFleet(t, "a1")["a1"].Deploy(t.Context(), fn, nil, catalog.Rollout{}, nil)
 	if err == nil || !strings.Contains(err.Error(), "smaller sample") {
 		t.Errorf("got %v", err)
 	}

@@ -22,7 +22,7 @@ func TestDeleteRemovesThePatchOfARevisionThatIsNoLongerKept(t *testing.T) {
 	}
 	next, patch := saveWithList()
 	c := captured{snapshot: next, patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}
-	_, err := m.publish(t.Context(), manifest.NewCloned("shop"), c, catalog.Rollout{}, ignoreProgress)
+	_, err := m.publish(t.Context(), manifest.NewCloned("shop"), c, catalog.Rollout{}, nil)
 	must(t, err)
 	for range catalog.SparesKept + 1 {
 		m.deploy(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // quotaPatience is the wait for nodes to give up rights above a lowered quota.
@@ -19,12 +20,12 @@ const quotaPatience = 30 * time.Second
 
 // checkQuota refuses a lower quota that nodes which do not answer would fill by
 // themselves. Their rights cannot be taken, so none would be left to serve with.
-func (p *Publisher) checkQuota(ctx context.Context, fn manifest.Function, progress Progress) error {
+func (p *Publisher) checkQuota(ctx context.Context, fn manifest.Function, progress runtime.Progress) error {
 	current, deployed := p.config.Catalog.View().Functions[fn.Name]
 	if !deployed || fn.Quota >= current.Spec.Quota {
 		return nil
 	}
-	progress("asking the nodes that hold rights", 0, 0)
+	progress.Step("asking the nodes that hold rights")
 	stranded, err := p.strandedRights(ctx, fn.Name)
 	if err != nil {
 		return fmt.Errorf("nothing was published, because the ledger of rights could not be read: %w", err)
@@ -76,12 +77,12 @@ func (p *Publisher) strandedRights(ctx context.Context, function string) (map[st
 // which a later deploy may change meanwhile. Every command that changes revisions or
 // traffic ends with it, so that none reports success while a lowered quota is exceeded.
 // known is the record as the command left it, which the view may not show yet.
-func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, progress Progress) (catalog.Function, error) {
+func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, progress runtime.Progress) (catalog.Function, error) {
 	ctx, cancel := context.WithTimeout(ctx, quotaPatience)
 	defer cancel()
 	name, before := known.Spec.Name, known.Minted
 	for known.Minted > known.Spec.Quota {
-		progress(fmt.Sprintf("lowering the quota to %d", known.Spec.Quota), int64(max(before-known.Minted, 0)), int64(max(before, known.Minted)-known.Spec.Quota))
+		progress.Count(fmt.Sprintf("lowering the quota to %d", known.Spec.Quota), int64(max(before-known.Minted, 0)), int64(max(before, known.Minted)-known.Spec.Quota))
 		view := p.config.Catalog.View()
 		if _, deleted := view.Deleted[name]; deleted {
 			return known, fmt.Errorf("the function was deleted before its quota had come down to %d", known.Spec.Quota)
@@ -102,7 +103,7 @@ func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, prog
 }
 
 // awaitOwnQuota succeeds only if the quota that a revision was published with holds.
-func (p *Publisher) awaitOwnQuota(ctx context.Context, published catalog.Function, id snapshot.ID, progress Progress) (catalog.Function, error) {
+func (p *Publisher) awaitOwnQuota(ctx context.Context, published catalog.Function, id snapshot.ID, progress runtime.Progress) (catalog.Function, error) {
 	now, err := p.AwaitQuota(ctx, published, progress)
 	if err == nil && now.Minted > published.Spec.Quota {
 		err = fmt.Errorf("a later deploy raised the quota to %d while it was coming down to %d", now.Spec.Quota, published.Spec.Quota)

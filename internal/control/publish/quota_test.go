@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 func shopWithQuota(quota int) manifest.Function {
@@ -16,11 +17,9 @@ func shopWithQuota(quota int) manifest.Function {
 	return fn
 }
 
-func ignoreProgress(string, int64, int64) {}
-
 // commit publishes a revision, and does not wait for its quota.
 func (m *member) commit(t *testing.T, quota int, rollout catalog.Rollout) {
-	_, err := m.publish(t.Context(), shopWithQuota(quota), captured{snapshot: m.save(t)}, rollout, ignoreProgress)
+	_, err := m.publish(t.Context(), shopWithQuota(quota), captured{snapshot: m.save(t)}, rollout, nil)
 	must(t, err)
 }
 
@@ -61,8 +60,8 @@ func TestOvertakenDeploySucceedsOnlyIfItsQuotaHolds(t *testing.T) {
 			defer giveUp()
 			var once sync.Once
 			saved := m.save(t)
-			published, err := m.release(ctx, shopWithQuota(3), captured{snapshot: saved}, catalog.Rollout{}, func(step string, _, _ int64) {
-				if strings.HasPrefix(step, "lowering the quota") {
+			published, err := m.release(ctx, shopWithQuota(3), captured{snapshot: saved}, catalog.Rollout{}, func(note runtime.Note) {
+				if strings.HasPrefix(note.Text, "lowering the quota") {
 					once.Do(func() {
 						c.overtake(t, m)
 						m.burn(t, c.burnt)

@@ -17,7 +17,7 @@ import (
 
 // Refresh is Deploy for a snapshot that is made from the function's main revision: by its
 // refresh hook, or else by a fresh start.
-func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
 	if _, err := p.now(ctx); err != nil {
 		return catalog.Function{}, err
 	}
@@ -70,13 +70,13 @@ func (p *Publisher) renew(ctx context.Context, r catalog.Revision) (snapshot.ID,
 	if err := view.CheckFormats(); err != nil {
 		return snapshot.ID{}, err
 	}
-	published, err := p.restart(ctx, r, catalog.Rollout{Renews: old, Automatic: true}, noProgress)
+	published, err := p.restart(ctx, r, catalog.Rollout{Renews: old, Automatic: true}, nil)
 	r, _ = published.Numbered(r.Number)
 	return r.Snapshot.ID(), err
 }
 
 // restart publishes a fresh start of what a revision was deployed from.
-func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
 	img, unpin, err := p.load(ctx, r, progress)
 	if err != nil {
 		return catalog.Function{}, err
@@ -92,7 +92,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 		warning := fmt.Sprintf("revision %d was cloned before `clone:` existed, and does not meet its rules, so it now runs as replicas. "+
 			"To have clones again, deploy it with `clone:`", r.Number)
 		p.config.Log.Warn(warning, "function", r.Spec.Name)
-		runtime.Warner(func(step string) { progress(step, 0, 0) })(warning)
+		progress.Warn(warning)
 		r.Spec.Clone = manifest.Cloning{Mode: manifest.CloneRefused}
 		c, err = p.start(ctx, &r.Spec, rollout, artifact, false, progress)
 	}
@@ -103,7 +103,7 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 }
 
 // runHook publishes what the refresh hook makes of a revision.
-func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byte, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
 	refresher, able := p.config.Runtime.(runtime.Refresher)
 	if !able {
 		return catalog.Function{}, errors.New("this node's runtime cannot refresh a snapshot; deploy the function again")
@@ -113,7 +113,7 @@ func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byt
 		return catalog.Function{}, err
 	}
 	defer unpin()
-	c, err := p.capture(ctx, r.Spec, rollout, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+	c, err := p.capture(ctx, r.Spec, rollout, progress, func(step runtime.Progress) (snapshot.Contents, io.Closer, error) {
 		return refresher.Refresh(ctx, r.Spec, base, input, step)
 	})
 	if err != nil {
@@ -123,8 +123,8 @@ func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byt
 }
 
 // load returns a revision's image, whole and pinned.
-func (p *Publisher) load(ctx context.Context, r catalog.Revision, progress Progress) (img *image.Image, unpin func(), err error) {
-	progress(fmt.Sprintf("loading revision %d on %s", r.Number, p.config.Name), 0, 0)
+func (p *Publisher) load(ctx context.Context, r catalog.Revision, progress runtime.Progress) (img *image.Image, unpin func(), err error) {
+	progress.Step(fmt.Sprintf("loading revision %d on %s", r.Number, p.config.Name))
 	if err := p.config.Depot.Fetch(r.Snapshot, source.Feed{Stripes: [][]string{r.Stored}}); err != nil {
 		return nil, nil, err
 	}
@@ -146,7 +146,7 @@ func (p *Publisher) load(ctx context.Context, r catalog.Revision, progress Progr
 
 // storeSecond has a new snapshot stored on two nodes, and names them. If that has a patch, it prefers a
 // node that stores the base, and sends the patches ahead.
-func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) ([]string, error) {
+func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress runtime.Progress) ([]string, error) {
 	// Nothing refers to them yet, and the transfer may outlast the grace period.
 	defer p.shelf.pin(m.ID())()
 	patches := rollout.Patch.Manifests()
@@ -158,7 +158,7 @@ func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot
 		base, _ = p.config.Catalog.View().Functions[function].RevisionOf(rollout.Patch.Base)
 	}
 	return p.storeTwice(ctx, m, func(ctx context.Context, node string) {
-		progress("storing a second copy on "+node, 0, 0)
+		progress.Step("storing a second copy on " + node)
 		var sending sync.WaitGroup
 		for _, patch := range patches {
 			if from, _, _ := patch.PatchEnds(); from == m.ID() { // see catalog.Patch.Maker

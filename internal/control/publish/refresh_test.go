@@ -19,17 +19,17 @@ import (
 // unclonable is a runtime whose program runs only as replicas.
 type unclonable struct{ runtime.Runtime }
 
-func (unclonable) Artifact(context.Context, *image.Image) ([]byte, error) {
+func (unclonable) Artifact(context.Context, *image.Image) (runtime.Artifact, error) {
 	return []byte("files"), nil
 }
 
 func (unclonable) Fit(snapshot.Manifest) <-chan runtime.Fit { return runtime.Known(runtime.Fit{}) }
 
-func (unclonable) Warm(context.Context, manifest.Function, []byte, func(string)) (snapshot.Contents, io.Closer, error) {
+func (unclonable) Warm(context.Context, manifest.Function, runtime.Artifact, runtime.Progress) (snapshot.Contents, io.Closer, error) {
 	return snapshot.Contents{}, nil, preflight.Join(preflight.Finding{Problem: "it holds a connection", Key: "checked_connections"})
 }
 
-func (unclonable) Package(_ context.Context, fn manifest.Function, files []byte, _ func(string)) (snapshot.Contents, io.Closer, error) {
+func (unclonable) Package(_ context.Context, fn manifest.Function, files runtime.Artifact, _ runtime.Progress) (snapshot.Contents, io.Closer, error) {
 	contents := snapshot.Contents{Runtime: fn.Runtime, Code: io.NewSectionReader(bytes.NewReader(files), 0, int64(len(files)))}
 	return contents, io.NopCloser(nil), nil
 }
@@ -40,11 +40,11 @@ func TestOnlyARevisionFromBeforeTheContractBecomesReplicasWhenItsRefreshIsRefuse
 		m.config.Runtime = unclonable{}
 		fn := manifest.NewCloned("shop")
 		fn.Runtime, fn.Command, fn.Port, fn.Ready, fn.Clone.Mode = manifest.RuntimeProcess, []string{"server"}, 8080, "/", mode
-		_, err := m.publish(t.Context(), fn, captured{snapshot: m.save(t)}, catalog.Rollout{}, noProgress)
+		_, err := m.publish(t.Context(), fn, captured{snapshot: m.save(t)}, catalog.Rollout{}, nil)
 		must(t, err)
 
 		var said strings.Builder
-		published, err := m.Refresh(t.Context(), "shop", nil, catalog.Rollout{}, func(step string, _, _ int64) { said.WriteString(step) })
+		published, err := m.Refresh(t.Context(), "shop", nil, catalog.Rollout{}, func(note runtime.Note) { said.WriteString(note.String()) })
 		warned := strings.Contains(said.String(), "warning: revision 1 was cloned before")
 		if becomesReplicas != (err == nil) || becomesReplicas != warned || err == nil && (published.Main != 2 || published.Spec.Cloned()) {
 			t.Errorf("with clone %q, revision %d is %+v, after %q: %v", mode, published.Main, published.Spec.Clone, &said, err)

@@ -160,7 +160,7 @@ func (p *Publisher) meet(ctx context.Context, n need) error {
 	var err error
 	if n.rotation {
 		var published catalog.Function
-		published, err = p.Refresh(ctx, function, nil, catalog.Rollout{Automatic: true}, noProgress)
+		published, err = p.Refresh(ctx, function, nil, catalog.Rollout{Automatic: true}, nil)
 		made = published.Snapshot.ID()
 	} else {
 		made, err = p.renew(ctx, n.revision)
@@ -177,8 +177,6 @@ func (p *Publisher) meet(ctx context.Context, n need) error {
 	}
 	return nil
 }
-
-func noProgress(string, int64, int64) {}
 
 // failures holds at most one error for each revision in use.
 type failures struct {

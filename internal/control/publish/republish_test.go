@@ -49,12 +49,12 @@ func (s starter) Fit(snapshot.Manifest) <-chan runtime.Fit {
 	return answer
 }
 
-func (s starter) Artifact(context.Context, *image.Image) ([]byte, error) {
+func (s starter) Artifact(context.Context, *image.Image) (runtime.Artifact, error) {
 	s.asked.Store(true)
 	return nil, errors.New("it only notes")
 }
 
-func (s starter) Refresh(context.Context, manifest.Function, *image.Image, []byte, func(string)) (snapshot.Contents, io.Closer, error) {
+func (s starter) Refresh(context.Context, manifest.Function, *image.Image, []byte, runtime.Progress) (snapshot.Contents, io.Closer, error) {
 	s.asked.Store(true)
 	return snapshot.Contents{}, nil, errors.New("it only notes")
 }
@@ -67,7 +67,7 @@ func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
 	fn := manifest.NewCloned("shop")
 	fn.Runtime, fn.Command, fn.Port, fn.Ready = manifest.RuntimeProcess, []string{"server"}, 8080, "/"
 	fn.WarmupTimeout, fn.Holds = 100*time.Millisecond, &manifest.HeldSecrets{Node: "a1", SetAt: map[string]time.Time{"db": {}}}
-	_, err := first.publish(t.Context(), fn, captured{snapshot: first.save(t)}, catalog.Rollout{}, noProgress)
+	_, err := first.publish(t.Context(), fn, captured{snapshot: first.save(t)}, catalog.Rollout{}, nil)
 	must(t, err)
 
 	var asked atomic.Bool
@@ -89,7 +89,7 @@ func TestNodeThatCannotRunASnapshotIsTheLastToRenewIt(t *testing.T) {
 	fn := manifest.NewCloned("shop")
 	fn.WarmupTimeout, fn.Clone.MaxAge = time.Second, time.Hour
 	fn.Start = manifest.Start{At: time.Now().Add(-45 * time.Minute), Node: "a1"}
-	_, err := upgraded.publish(t.Context(), fn, captured{snapshot: upgraded.save(t)}, catalog.Rollout{}, ignoreProgress)
+	_, err := upgraded.publish(t.Context(), fn, captured{snapshot: upgraded.save(t)}, catalog.Rollout{}, nil)
 	must(t, err)
 
 	var upgradedAsked atomic.Bool

@@ -35,7 +35,7 @@ type warmed struct {
 	closer   io.Closer
 }
 
-type warmUp func(context.Context, manifest.Function, []byte, func(string)) (snapshot.Contents, io.Closer, error)
+type warmUp func(context.Context, manifest.Function, runtime.Artifact, runtime.Progress) (snapshot.Contents, io.Closer, error)
 
 // holdWarmUps goes inside any other wrapper, where it has all the methods of the node's own runtime.
 func holdWarmUps(config *node.Config, switches *Switches) {
@@ -49,17 +49,17 @@ func holdWarmUps(config *node.Config, switches *Switches) {
 	}
 }
 
-func (r heldRuntime) Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (
+func (r heldRuntime) Warm(ctx context.Context, fn manifest.Function, artifact runtime.Artifact, progress runtime.Progress) (
 	snapshot.Contents, io.Closer, error) {
 	return r.hold(ctx, r.Set.Warm, fn, artifact, progress)
 }
 
-func (r heldRuntime) Package(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (
+func (r heldRuntime) Package(ctx context.Context, fn manifest.Function, artifact runtime.Artifact, progress runtime.Progress) (
 	snapshot.Contents, io.Closer, error) {
 	return r.hold(ctx, r.Set.Package, fn, artifact, progress)
 }
 
-func (r heldRuntime) hold(ctx context.Context, warm warmUp, fn manifest.Function, artifact []byte, progress func(string)) (
+func (r heldRuntime) hold(ctx context.Context, warm warmUp, fn manifest.Function, artifact runtime.Artifact, progress runtime.Progress) (
 	snapshot.Contents, io.Closer, error) {
 	turn, err := strconv.Atoi(fn.Env[TurnVariable])
 	if err != nil {
@@ -75,7 +75,7 @@ func (r heldRuntime) hold(ctx context.Context, warm warmUp, fn manifest.Function
 		result = warmed{contents, closer}
 		r.kept.Store(turn, result)
 	}
-	progress(HeldStep)
+	progress.Step(HeldStep)
 	for poll.Sleep(ctx, 5*time.Millisecond) {
 		if int(r.switches.Turn.Load()) >= turn {
 			r.kept.Delete(turn)

@@ -10,10 +10,11 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // Artifact implements runtime.Runtime.
-func (r *processRuntime) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
+func (r *processRuntime) Artifact(ctx context.Context, img *image.Image) (runtime.Artifact, error) {
 	if err := awaitCode(ctx, img); err != nil {
 		return nil, err
 	}

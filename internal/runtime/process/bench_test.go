@@ -43,7 +43,7 @@ func asImage(b *testing.B, name string, fn manifest.Function) (manifest.Function
 		b.Fatal(err)
 	}
 	fn.Image, fn.Build, fn.Command = built.Image, built.Build, built.Command
-	bundle, release, err := oci.Fetch(b.Context(), &fn, saved, func(string, int64, int64) {})
+	bundle, release, err := oci.Fetch(b.Context(), &fn, saved, nil)
 	if err != nil {
 		b.Fatal(err)
 	}

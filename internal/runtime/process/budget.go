@@ -45,7 +45,7 @@ func (w *warmup) loadClone(clone *instance, parent workload) error {
 	load := workload{rehearses: parent.rehearses}
 	_, err := load.send(clone, w.fn.Lanes(), min(weighedRequests, parent.answered-1), weighingLimit)
 	if err == nil && parent.rehearses {
-		w.progress(fmt.Sprintf("the warm-up's %d requests left %d KB of compiled code; a trial clone's first %d added %d KB",
+		w.progress.Step(fmt.Sprintf("the warm-up's %d requests left %d KB of compiled code; a trial clone's first %d added %d KB",
 			parent.answered, parent.compiled>>10, load.answered, max(clone.cell.CompiledBytes()-parent.compiled, 0)>>10))
 	}
 	return err

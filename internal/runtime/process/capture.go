@@ -35,13 +35,13 @@ func (w *warmup) captureSurely(ctx context.Context) (parentEvidence, error) {
 		e, err := w.capture(ctx, fragile)
 		switch {
 		case errors.Is(err, errDiedOfSevering) && !fragile:
-			w.progress("the server ended when its connections were closed, so it is started again, and given time to close them itself")
+			w.progress.Step("the server ended when its connections were closed, so it is started again, and given time to close them itself")
 			fragile = true
 		case errors.Is(err, criu.ErrNothingLazy) && nothingLazy < criu.Tries:
 			w.runtime.log.Warn("warming the server up again", "function", w.fn.Name, "err", err)
 			nothingLazy++
 		case err == nil && e.lateCall && lateCalls < criu.Tries:
-			w.progress("the server called a host just as its checkpoint was taken, so it is started again")
+			w.progress.Step("the server called a host just as its checkpoint was taken, so it is started again")
 			lateCalls++
 		default:
 			return e, err
@@ -95,7 +95,7 @@ func (w *warmup) capture(ctx context.Context, fragile bool) (e parentEvidence, e
 	e.written, e.strays = stateFiles(p.cell, files), p.cell.Strays(p.first)
 	e.findings = preflight.Join(e.findings, w.judgeVolumes(e.written), checkNamesake(w.exposedUser()))
 
-	w.progress("checkpointing")
+	w.progress.Step("checkpointing")
 	ctx, cancel := w.within(ctx, "see whether the machine is short of memory")
 	defer cancel()
 	checkpoint, err := tool.Dump(ctx, j, p.cell, p.first, w.memory, !w.fn.CopyMemory)

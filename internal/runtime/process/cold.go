@@ -35,7 +35,7 @@ import (
 // container image. So replicas start from either kind.
 
 // Package implements runtime.Runtime. The contents refer to the artifact.
-func (r *processRuntime) Package(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (
+func (r *processRuntime) Package(ctx context.Context, fn manifest.Function, artifact runtime.Artifact, progress runtime.Progress) (
 	snapshot.Contents, io.Closer, error) {
 	if err := errors.Join(fn.Validate(), needRoot()); err != nil {
 		return snapshot.Contents{}, nil, err
@@ -45,18 +45,14 @@ func (r *processRuntime) Package(ctx context.Context, fn manifest.Function, arti
 	if err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	contents, err := r.pack(ctx, fn, artifact, given, func(step string) {
-		if progress != nil {
-			progress(redactor.Redact(step))
-		}
-	})
+	contents, err := r.pack(ctx, fn, artifact, given, progress.Redacted(redactor.Redact))
 	if err != nil {
 		return snapshot.Contents{}, nil, redactor.RedactError(err)
 	}
 	return contents, io.NopCloser(nil), nil
 }
 
-func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifact []byte, given startSecrets, progress func(string)) (
+func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifact runtime.Artifact, given startSecrets, progress runtime.Progress) (
 	contents snapshot.Contents, err error) {
 	var code bytes.Buffer
 	t, err := newReplicaTemplate(fn, sectionOf(artifact), func(root *os.Root) error {
@@ -89,7 +85,7 @@ func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifac
 
 // tryReplica shows that one can serve, and notes in p what it needs and can do. It returns when the replica has ended.
 func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate, p *platform,
-	progress func(string)) error {
+	progress runtime.Progress) error {
 	t.container.announce(fn, progress)
 	in, l, err := r.launchTrialReplica(ctx, fn, t)
 	if err != nil {
@@ -101,7 +97,7 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
 
-	progress("trying a replica")
+	progress.Step("trying a replica")
 	err = in.checkHooksReach(ctx)
 	began := time.Now()
 	if err == nil {
@@ -113,7 +109,7 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		err = t.container.explainVolumes(fn, in.sample(fn.SampleRequest()))
 	}
 	if err == nil {
-		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), runtime.Warner(progress))
+		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), progress.Warn)
 	}
 	if err == nil {
 		load := workload{calls: len(fn.ReachableHosts()) > 0}

@@ -25,7 +25,7 @@ import (
 func tryPackage(t *testing.T, r runtime.Runtime, fn manifest.Function, artifact []byte) (s *subject, said string, err error) {
 	fn.Clone = manifest.Cloning{}
 	s = &subject{t: t, Runtime: r, fn: fn}
-	contents, closer, err := s.Package(t.Context(), fn, artifact, func(step string) { said += step + "\n" })
+	contents, closer, err := s.Package(t.Context(), fn, artifact, func(note runtime.Note) { said += note.String() + "\n" })
 	if err == nil {
 		t.Cleanup(func() { closer.Close() })
 	}

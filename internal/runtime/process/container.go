@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image/memfile"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/oci"
@@ -166,14 +167,14 @@ func (c *container) accountOr(fn manifest.Function) warden.Account {
 }
 
 // announce tells whoever deploys that the server starts, and how that differs from a container. It may be called on nil.
-func (c *container) announce(fn manifest.Function, progress func(string)) {
+func (c *container) announce(fn manifest.Function, progress runtime.Progress) {
 	if c != nil && c.account.UID == warden.AccountOf(fn.Name).UID {
-		progress("starting the server, not as the image's root but as an ordinary user that owns all its files")
+		progress.Step("starting the server, not as the image's root but as an ordinary user that owns all its files")
 	} else {
-		progress("starting the server")
+		progress.Step("starting the server")
 	}
 	if c != nil {
-		progress("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; " +
+		progress.Step("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; " +
 			"TMPDIR under env can name another folder")
 	}
 }

@@ -44,7 +44,7 @@ func unrulyImage(t testing.TB, config v1.Config, before string, layers ...v1.Lay
 	config.Entrypoint, config.Cmd, config.WorkingDir = []string{"python3"}, []string{"server.py"}, cmp.Or(config.WorkingDir, "/app")
 	app := must(debimage.Folder("processtest/unruly", "/app", debimage.AppUser))
 	packed := must(debimage.Archive(must(debimage.New(config, append([]v1.Layer{must(pythonLayer()), app}, layers...)...))))
-	bundle, release, err := oci.Fetch(t.Context(), &fn, packed, func(string, int64, int64) {})
+	bundle, release, err := oci.Fetch(t.Context(), &fn, packed, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -307,7 +307,7 @@ http.createServer((request, response) => {
 		fn.AllowHosts, fn.WarmupRequests, fn.Clone.RepeatSamples = []string{provider.Listener.Addr().String()}, 0, repeat
 		warmsUpWithAllHosts(&fn)
 		var said strings.Builder
-		_, closer, err := newRuntime(t).Warm(t.Context(), fn, artifact, func(step string) { said.WriteString(step) })
+		_, closer, err := newRuntime(t).Warm(t.Context(), fn, artifact, func(note runtime.Note) { said.WriteString(note.String()) })
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -42,7 +42,7 @@ type workload struct {
 
 // exercise leaves the server warm.
 func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err error) {
-	w.progress("warming up")
+	w.progress.Step("warming up")
 	defer w.limit(ctx, p.instance, "lower warmup_requests")()
 	load.concurrency = 1
 	defer p.kept.end() // a snapshot holds no connection
@@ -55,17 +55,17 @@ func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err err
 		err = load.measureConcurrency(p.instance)
 	}
 	if errors.Is(err, errManyZombies) {
-		w.progress(fmt.Sprintf("warming up ends after %d requests, since %v; it could go on if the server waited for its children, "+
+		w.progress.Step(fmt.Sprintf("warming up ends after %d requests, since %v; it could go on if the server waited for its children, "+
 			"or ran under an init such as `tini -s`", load.answered, err))
 	} else if err != nil {
 		return load, err
 	}
 	load.compiled = p.cell.CompiledBytes()
 	if load.calls {
-		w.progress(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; "+
+		w.progress.Step(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; "+
 			"warmup_requests sets that number", load.answered))
 		if load.compiled > 0 {
-			w.progress("so each clone will compile its code while it serves, at several times the cost. Make the sample harmless " +
+			w.progress.Step("so each clone will compile its code while it serves, at several times the cost. Make the sample harmless " +
 				"(it has the header Forktree-Sample: 1), and set repeat_samples: true under clone")
 		}
 	}
@@ -108,7 +108,7 @@ func (w *warmup) awaitCompiler(ctx context.Context, p parent, load *workload) er
 	load.calls = callsSoFar() > callsBefore && !w.fn.Clone.RepeatSamples
 	for code := p.cell.CompiledBytes(); code > 0 && !load.calls; {
 		if time.Until(until) <= 0 {
-			w.progress(fmt.Sprintf("warming up ends after %d requests, with the server still compiling; "+
+			w.progress.Step(fmt.Sprintf("warming up ends after %d requests, with the server still compiling; "+
 				"a longer warmup_timeout would let it finish", load.answered))
 			break
 		}

@@ -23,7 +23,7 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 
 // ColdStart starts a server as Warm does, but takes no snapshot of it.
 func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, artifact []byte) (runtime.Instance, error) {
-	w := &warmup{runtime: of.(*processRuntime), fn: fn, artifact: artifact, progress: func(string) {}}
+	w := &warmup{runtime: of.(*processRuntime), fn: fn, artifact: artifact}
 	tool, err := w.runtime.criu()
 	if err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ const warmupVariable = "FORKTREE_WARMUP"
 
 // prepareParent fills a jail for the parent of clones, and returns the order that starts it.
 // The container is nil unless the function has an image. The caller closes it, also after an error.
-func prepareParent(j *jail.Jail, fn manifest.Function, artifact []byte, given startSecrets) (c *container, order warden.Order, err error) {
+func prepareParent(j *jail.Jail, fn manifest.Function, artifact runtime.Artifact, given startSecrets) (c *container, order warden.Order, err error) {
 	if fn.Image != "" {
 		if c, err = openBundle(sectionOf(artifact), warden.AccountOf(fn.Name)); err != nil {
 			return nil, order, err

@@ -18,8 +18,8 @@ import (
 // warmWithWarnings also returns what the deploy warned of.
 func warmWithWarnings(t *testing.T, fn manifest.Function, artifact []byte) (s *subject, warnings string, err error) {
 	s = &subject{t: t, Runtime: newRuntime(t), fn: fn}
-	contents, closer, err := s.Warm(t.Context(), fn, artifact, func(step string) {
-		if warning, ok := runtime.AsWarning(step); ok {
+	contents, closer, err := s.Warm(t.Context(), fn, artifact, func(note runtime.Note) {
+		if warning := note.Text; note.Warning {
 			warnings += warning + "\n"
 		}
 	})

@@ -38,7 +38,7 @@ func (w *warmup) examine(ctx context.Context, parent parentEvidence) error {
 	}
 	defer t.jail.Close()
 
-	w.progress(preflight.Step(w.fn))
+	w.progress.Step(preflight.Step(w.fn))
 	timers, err := w.watchTimers(ctx, t, parent)
 	w.warnAll(timerWarnings(w.fn, parent, timers))
 	aboutHosts = preflight.Join(aboutHosts, preflight.JudgeBackground(w.fn, timers.called.calls(), w.warn))
@@ -142,13 +142,13 @@ func (w *warmup) compareIDsInIsolation(ctx context.Context, t *template) error {
 	if _, repeat := errors.AsType[preflight.Finding](err); err == nil || repeat {
 		return err
 	}
-	w.progress("ids were not compared, since the trial clones needed a host, and are kept from all while the deploy has findings about one")
+	w.progress.Step("ids were not compared, since the trial clones needed a host, and are kept from all while the deploy has findings about one")
 	return nil
 }
 
 // measureClone runs a last one, for the memory that it touches and takes.
 func (w *warmup) measureClone(ctx context.Context, t *template, parent parentEvidence) error {
-	w.progress("trying a clone")
+	w.progress.Step("trying a clone")
 	w.takeHot()
 	clone := w.runtime.newInstance("warm-up", w.fn)
 	if err := clone.start(ctx, t, w.trialBirth(egress.Tap{})); err != nil {

@@ -18,8 +18,8 @@ func deployUnruly(t *testing.T, before string, allowHosts []string, backgroundHo
 	warmsUpWithAllHosts(&fn)
 	s = &subject{t: t, Runtime: newRuntime(t), fn: fn}
 	var closer io.Closer
-	s.contents, closer, err = s.Warm(t.Context(), fn, artifact, func(step string) {
-		if warning, ok := runtime.AsWarning(step); ok {
+	s.contents, closer, err = s.Warm(t.Context(), fn, artifact, func(note runtime.Note) {
+		if warning := note.Text; note.Warning {
 			warnings = append(warnings, warning)
 		}
 	})

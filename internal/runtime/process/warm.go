@@ -34,8 +34,8 @@ const (
 type warmup struct {
 	runtime  *processRuntime
 	fn       manifest.Function
-	artifact []byte
-	progress func(string)
+	artifact runtime.Artifact
+	progress runtime.Progress
 
 	secrets  map[string][]byte // all of the function's, by name
 	given    startSecrets      // to the parent
@@ -53,11 +53,8 @@ type warmup struct {
 	hot   []int64
 }
 
-func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact []byte,
-	progress func(string)) (snapshot.Contents, io.Closer, error) {
-	if progress == nil {
-		progress = func(string) {}
-	}
+func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact runtime.Artifact,
+	progress runtime.Progress) (snapshot.Contents, io.Closer, error) {
 	if err := fn.Validate(); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
@@ -66,7 +63,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 		return snapshot.Contents{}, nil, err
 	}
 	w := &warmup{runtime: r, fn: fn, artifact: artifact, memory: memory, whole: make(chan struct{})}
-	w.progress = func(step string) { progress(w.redactor.Redact(step)) }
+	w.progress = progress.Redacted(w.redactor.Redact)
 	err = w.run(ctx)
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)
 	if err := cmp.Or(err, seekErr); err != nil {
@@ -91,7 +88,7 @@ func (w *warmup) run(ctx context.Context) error {
 	if err != nil {
 		return preflight.Join(preflight.CheckWarmupHosts(w.fn, parent.called.calls()), parent.findings, err)
 	}
-	if err := w.outages.Check(w.fn, runtime.Warner(w.progress)); err != nil {
+	if err := w.outages.Check(w.fn, w.progress.Warn); err != nil {
 		return err
 	}
 	w.warnAll(parentWarnings(w.fn, parent))
@@ -172,7 +169,7 @@ func (in *instance) postMortem(step string, err error) error {
 	return fmt.Errorf("%s: %w", step, err)
 }
 
-func (w *warmup) warn(warning string) { runtime.Warner(w.progress)(warning) }
+func (w *warmup) warn(warning string) { w.progress.Warn(warning) }
 
 func (w *warmup) warnAll(warnings []string) {
 	for _, warning := range warnings {

@@ -34,7 +34,7 @@ func BenchmarkWarm(b *testing.B) {
 	for b.Loop() {
 		r, _ := wasm.New(wasm.Config{})
 		began := time.Now()
-		contents, closer, err := r.Warm(b.Context(), fn, module, func(step string) { b.Logf("%v: %s", time.Since(began), step) })
+		contents, closer, err := r.Warm(b.Context(), fn, module, func(note runtime.Note) { b.Logf("%v: %s", time.Since(began), note.String()) })
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -25,13 +25,13 @@ import (
 // process: start-up, the sample, and both hooks. It has its name from the beginning, and nothing in it is renewed.
 
 func (r *wasmRuntime) Package(
-	ctx context.Context, fn manifest.Function, module []byte, progress func(string),
+	ctx context.Context, fn manifest.Function, module runtime.Artifact, progress runtime.Progress,
 ) (snapshot.Contents, io.Closer, error) {
 	return r.deploy(ctx, fn, module, progress, (*warmup).pack)
 }
 
 func (w *warmup) pack() (snapshot.Contents, error) {
-	w.progress("starting a trial replica")
+	w.progress.Step("starting a trial replica")
 	packed := zstd.EncodeTo(nil, w.module)
 	w.state.Cold.ModuleBytes = int64(len(packed))
 	if err := w.inNewProcess(w.nextTrial(), w.tryReplica); err != nil {
@@ -138,7 +138,7 @@ func (in *instance) runHooks(deadline time.Time) error {
 	return err
 }
 
-func (r *wasmRuntime) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
+func (r *wasmRuntime) Artifact(ctx context.Context, img *image.Image) (runtime.Artifact, error) {
 	_, module, err := readModuleOf(ctx, img)
 	return module, err
 }

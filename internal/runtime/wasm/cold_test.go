@@ -13,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image/imagetest"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 )
@@ -113,7 +114,7 @@ func TestProgramThatNeverRestsRunsAsReplicas(t *testing.T) {
 			fn, module := newUpstream(t).replicas(t, kind)
 			fn.WarmupTimeout, fn.Grace = 20*time.Second, 0
 			var steps string
-			contents, closer, err := wasmtest.Runtime().Package(t.Context(), fn, module, func(step string) { steps += step + "\n" })
+			contents, closer, err := wasmtest.Runtime().Package(t.Context(), fn, module, func(note runtime.Note) { steps += note.String() + "\n" })
 			if err != nil {
 				t.Fatal(err)
 			}

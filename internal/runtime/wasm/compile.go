@@ -25,8 +25,8 @@ const (
 func compileMemory(moduleBytes int) int64 { return min(768<<20+48*int64(moduleBytes), 4<<30) }
 
 // Prepare implements runtime.Preparer. It leaves the machine code in the cache.
-func (r *wasmRuntime) Prepare(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) error {
-	progress("compiling")
+func (r *wasmRuntime) Prepare(ctx context.Context, fn manifest.Function, module runtime.Artifact, progress runtime.Progress) error {
+	progress.Step("compiling")
 	select {
 	case r.compilers <- struct{}{}:
 		defer func() { <-r.compilers }()

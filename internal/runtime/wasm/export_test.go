@@ -14,7 +14,7 @@ import (
 // WarmAndVisit is Warm, with a turn for the test at the cold-started parent
 // before it is captured. It says how long the start took, compiling aside.
 func WarmAndVisit(r runtime.Runtime, fn manifest.Function, module []byte, visit func(parent runtime.Instance, took time.Duration)) (snapshot.Contents, io.Closer, error) {
-	w := &warmup{runtime: r.(*wasmRuntime), ctx: context.Background(), fn: fn, module: module, progress: func(string) {}}
+	w := &warmup{runtime: r.(*wasmRuntime), ctx: context.Background(), fn: fn, module: module}
 	if err := w.inNewProcess(parentID, w.compile); err != nil {
 		return snapshot.Contents{}, w, err
 	}

@@ -238,7 +238,7 @@ func lazySubject(t *testing.T, fn manifest.Function, module []byte) subject {
 func (s subject) refreshed(t *testing.T, commands ...string) subject {
 	t.Helper()
 	input := []byte(strings.Join(commands, "\n"))
-	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, input, func(string) {})
+	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, input, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

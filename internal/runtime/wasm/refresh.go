@@ -17,18 +17,18 @@ import (
 )
 
 // Refresh implements runtime.Refresher.
-func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(string)) (_ snapshot.Contents, _ io.Closer, err error) {
+func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress runtime.Progress) (_ snapshot.Contents, _ io.Closer, err error) {
 	w := &warmup{runtime: r, ctx: ctx, fn: fn, progress: progress}
 	defer func() {
 		if err != nil {
 			w.Close()
 		}
 	}()
-	progress("copying the warm instance")
+	progress.Step("copying the warm instance")
 	if err := w.copyImage(img); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	progress("running the refresh hook")
+	progress.Step("running the refresh hook")
 	if err := w.inNewProcess(parentID, func(in *instance) error { return w.refresh(in, input) }); err != nil {
 		return snapshot.Contents{}, nil, fmt.Errorf("the refresh hook: %w", err)
 	}

@@ -21,7 +21,7 @@ import (
 // examine returns the capture's contents if it and its trial clones pass, or else one refusal that adds to found.
 // Once there is a reason to refuse, clones that call with no request open reach nobody: their snapshot may hold a job.
 func (w *warmup) examine(found error) (snapshot.Contents, error) {
-	w.progress(preflight.Step(w.fn))
+	w.progress.Step(preflight.Step(w.fn))
 	refusal := preflight.Join(found, w.checkWarmupHosts(), preflight.CheckBackground(w.ctx, w.fn, w.watchTimers, w.warn))
 	isolated := refusal != nil && w.callsUnasked.Load()
 	err := preflight.CheckSamples(w.ctx, w.fn, w.trialStarter(isolated), w.warn)
@@ -43,7 +43,7 @@ func (w *warmup) examine(found error) (snapshot.Contents, error) {
 }
 
 // warn redacts, since the checks name hosts and fields, which are the guest's own words.
-func (w *warmup) warn(warning string) { runtime.Warner(w.progress)(w.secrets().Redact(warning)) }
+func (w *warmup) warn(warning string) { w.progress.Warn(w.secrets().Redact(warning)) }
 
 func (w *warmup) secrets() *output.Redactor {
 	var secrets output.Redactor

@@ -30,7 +30,7 @@ type warmup struct {
 	ctx      context.Context
 	fn       manifest.Function
 	module   []byte // nil in a refresh
-	progress func(step string)
+	progress runtime.Progress
 
 	code, memory *os.File
 	state        wire.State
@@ -45,23 +45,20 @@ type warmup struct {
 const moduleAlignment = 2 << 20
 
 func (r *wasmRuntime) Warm(
-	ctx context.Context, fn manifest.Function, module []byte, progress func(string),
+	ctx context.Context, fn manifest.Function, module runtime.Artifact, progress runtime.Progress,
 ) (snapshot.Contents, io.Closer, error) {
 	return r.deploy(ctx, fn, module, progress, (*warmup).warm)
 }
 
 // deploy compiles the module, and leaves the rest to produce.
 func (r *wasmRuntime) deploy(
-	ctx context.Context, fn manifest.Function, module []byte, progress func(string), produce func(*warmup) (snapshot.Contents, error),
+	ctx context.Context, fn manifest.Function, module runtime.Artifact, progress runtime.Progress, produce func(*warmup) (snapshot.Contents, error),
 ) (snapshot.Contents, io.Closer, error) {
 	if err := errors.Join(fn.Validate(), checkSDK(module)); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	if progress == nil {
-		progress = func(string) {}
-	}
 	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, progress: progress, state: wire.State{Release: rand.Text()}}
-	progress("compiling")
+	progress.Step("compiling")
 	if err := w.inNewProcess(parentID, w.compile); err != nil {
 		w.Close()
 		return snapshot.Contents{}, nil, fmt.Errorf("compiling: %w", err)
@@ -75,7 +72,7 @@ func (r *wasmRuntime) deploy(
 }
 
 func (w *warmup) warm() (snapshot.Contents, error) {
-	w.progress("warming up, and waiting for timers that are due within the grace")
+	w.progress.Step("warming up, and waiting for timers that are due within the grace")
 	generators := checkGenerators(w.fn, w.module)
 	if err := w.inNewProcess(parentID, w.coldStart); err != nil {
 		if w.ctx.Err() != nil {
@@ -83,7 +80,7 @@ func (w *warmup) warm() (snapshot.Contents, error) {
 		}
 		return snapshot.Contents{}, preflight.Join(generators, w.checkWarmupHosts(), fmt.Errorf("warming up: %w", err))
 	}
-	if err := w.outages.Check(w.fn, runtime.Warner(w.progress)); err != nil {
+	if err := w.outages.Check(w.fn, w.progress.Warn); err != nil {
 		return snapshot.Contents{}, err
 	}
 	return w.examine(generators)

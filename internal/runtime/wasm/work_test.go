@@ -340,7 +340,7 @@ func TestBuffersAreFlushedBesideWhatIsStuck(t *testing.T) {
 
 func refreshed(t *testing.T, s subject) subject {
 	t.Helper()
-	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, nil, func(string) {})
+	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -364,7 +364,7 @@ func TestRefreshSendsWhatItBuffersBeforeItsSnapshot(t *testing.T) {
 func TestRefreshIsHeldToWarmupHosts(t *testing.T) {
 	s := newUpstream(t).subject(t, "hook")
 	s.fn.Clone.WarmupHosts = nil
-	_, _, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, nil, func(string) {})
+	_, _, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, nil, nil)
 	if !strings.Contains(fmt.Sprint(err), "warmup_hosts") {
 		t.Errorf("got %v", err)
 	}
@@ -407,7 +407,7 @@ func TestHostNameThatIsReadBeforeTheSnapshotIsWarnedOf(t *testing.T) {
 	for kind, want := range map[string]bool{"hostname": true, "": false} {
 		fn, module := newUpstream(t).function(t, kind)
 		var steps string
-		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(step string) { steps += step + "\n" })
+		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(note runtime.Note) { steps += note.String() + "\n" })
 		if err != nil {
 			t.Fatal(err)
 		}

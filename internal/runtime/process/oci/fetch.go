@@ -12,7 +12,7 @@ import (
 	"io"
 	"maps"
 	"os"
-	"runtime"
+	goruntime "runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +24,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image/memfile"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 )
 
@@ -33,7 +34,7 @@ const patience = 2 * time.Minute
 // defaultPort is what $PORT says to an image that exposes none.
 const defaultPort = 8080
 
-var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
+var platform = v1.Platform{OS: "linux", Architecture: goruntime.GOARCH}
 
 // A source is an image whose layers have not been read yet.
 type source struct {
@@ -50,7 +51,7 @@ type layer struct {
 
 // Fetch turns what Pack returned into a Bundle, which lasts until release is called.
 // It pins fn's image to its digest, and gives fn the image's port if it has none.
-func Fetch(ctx context.Context, fn *manifest.Function, packed []byte, progress func(step string, done, total int64)) (bundle []byte, release func(), err error) {
+func Fetch(ctx context.Context, fn *manifest.Function, packed []byte, progress runtime.Progress) (bundle runtime.Artifact, release func(), err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(patience, func() { cancel(fmt.Errorf("nothing came for %v", patience)) })
@@ -60,7 +61,7 @@ func Fetch(ctx context.Context, fn *manifest.Function, packed []byte, progress f
 	var s source
 	if isCredentials(packed) {
 		step = "pulling " + fn.Image
-		progress(step, 0, 0)
+		progress.Step(step)
 		s, err = fromRegistry(ctx, fn.Image, packed, fn.InsecureRegistries)
 	} else {
 		s, err = fromArchive(fn.Image, packed)
@@ -71,7 +72,7 @@ func Fetch(ctx context.Context, fn *manifest.Function, packed []byte, progress f
 	if err == nil {
 		bundle, release, err = s.flatten(func(done, total int64) error {
 			silence.Reset(patience)
-			progress(step, done, total)
+			progress.Count(step, done, total)
 			return ctx.Err()
 		})
 	}

@@ -38,7 +38,7 @@ func TestLoginIsNotSentInTheClearUnasked(t *testing.T) {
 	pull := func(excused ...string) error {
 		fn := manifest.New("shop")
 		fn.Image, fn.InsecureRegistries = host+"/shop:1", excused
-		_, _, err := Fetch(t.Context(), &fn, []byte(`{"username": "deployer", "password": "canary"}`), func(string, int64, int64) {})
+		_, _, err := Fetch(t.Context(), &fn, []byte(`{"username": "deployer", "password": "canary"}`), nil)
 		return err
 	}
 	for _, excused := range [][]string{nil, {"10.99.0.5:5001"}} {
