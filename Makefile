@@ -19,7 +19,7 @@ dist:
 	deploy/package/build.sh bin/forktree dist
 
 # The packages that run many clusters or servers, which take most of the time.
-LONG := /test/(bots|conformance|e2e|faults|images|install|netns|ops|process|servers|starts)$$|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
+LONG := /test/(bots|calls|conformance|e2e|faults|images|install|netns|ops|process|servers|starts|web)$$|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
 # Of those, these count the buyers that an attack costs and the bytes that a copy takes. Both
 # depend on the nodes having processors, so they run when the others have ended.
 APART := /test/(bots|netns)$$
