@@ -169,7 +169,7 @@ func (f *function) readiness() readiness.Node {
 // mayServe lists the snapshots that may yet be given a request here. It is safe outside the loop.
 func (f *function) mayServe() []snapshot.ID {
 	mayStart := f.mayStart.Load() // first, so that the pool is no older
-	ids := f.pool.Serves()
+	ids := parseIDs(f.pool.Serves())
 	if mayStart == nil {
 		return ids
 	}

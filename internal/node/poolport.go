@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/instances"
 	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
@@ -18,7 +19,7 @@ type poolPort struct {
 
 func (p poolPort) Status() rules.PoolStatus {
 	s := p.pool.Status()
-	status := rules.PoolStatus{Local: s.Local(), Spares: s.Spares, PrivateBytes: s.PrivateMemoryCeiling, Failure: s.Failure}
+	status := rules.PoolStatus{Local: s.Local, Spares: s.Spares, PrivateBytes: s.PrivateMemoryCeiling, Failure: s.Failure}
 	if p.front != nil {
 		counters := p.front.Counters()
 		status.Entered, status.FromOtherSites, status.Lost = counters.Entered, counters.FromOtherSites, p.front.Lost()
@@ -83,32 +84,13 @@ func (p poolPort) SetRoutes(table *route.Table) (newlyLost bool) {
 
 func (p poolPort) Give(to map[string]int, recall bool) { p.loop.startGift(p.function, to, recall) }
 
-func (p poolPort) Serves() (snapshots []string) {
-	for _, id := range p.pool.Serves() {
-		snapshots = append(snapshots, id.String())
-	}
-	return snapshots
-}
-
-func (p poolPort) Uses(name string) rules.Use {
-	id := parseID(name)
-	use := rules.Use{Source: p.pool.ForksFrom(id), PrivateBytes: p.pool.PrivateBytes(id)}
-	for _, in := range p.pool.Instances() {
-		if in.Snapshot == name {
-			use.Live++
-		}
-		if in.Snapshot == name && in.Ready {
-			use.Ready++
-		}
-	}
-	return use
-}
+func (p poolPort) Serves() []string                   { return p.pool.Serves() }
+func (p poolPort) Uses(snapshot string) instances.Use { return p.pool.Uses(snapshot) }
 
 func (p poolPort) Withdraw(name, why string) {
-	id := parseID(name)
-	p.pool.Withdraw(id, why)
+	p.pool.Withdraw(name, why)
 	p.pool.Recheck()
-	p.loop.Log.Warn("a revision stops before its successor runs here", "function", p.name, "snapshot", id.Short(), "why", why)
+	p.loop.Log.Warn("a revision stops before its successor runs here", "function", p.name, "snapshot", parseID(name).Short(), "why", why)
 }
 
 func (p poolPort) Dismiss(why string) {

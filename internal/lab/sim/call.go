@@ -2,11 +2,11 @@ package sim
 
 import (
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/chain"
 )
 
 // callNext makes the request's next call to another function, and reports whether it had one left.
-// The call enters at the caller's node with the caller's remaining time, and the caller holds its lane until it ends.
+// The call enters at the caller's node on the caller's terms, and the caller holds its lane until it ends.
 func (l *lane) callNext() bool {
 	n, callees := l.pool.node, l.pool.fn.callees
 	if l.job == nil || l.outcome != answered || l.calls == len(callees) {
@@ -17,10 +17,15 @@ func (l *lane) callNext() bool {
 	call := n.spareBuyers.take()
 	*call = buyer{Arrival: scenario.Arrival{Function: d.fn.index, Site: n.site.index, Due: n.now - n.zero}, caller: l, sentAt: n.now}
 	call.overhead = n.Costs.GatewayCPU + n.compute(n.machine, n.Costs.GatewayCPU, messageWakes) + l.outboundTime()
-	call.visit = visit{buyer: call, here: d, origin: route.Client, worst: noRoute, due: l.job.due}
+	terms := l.job.buyer.terms
+	terms.Left -= n.now - l.job.buyer.sentAt
+	call.client, call.terms = l.job.buyer.client, chain.Inherit(terms)
 	d.fn.step(n.site).offered++
-	d.count(&d.entered)
-	call.visit.serve()
+	if budget, verdict := call.terms.Admit(n.Scenario.Deadline); verdict == chain.Admitted {
+		d.enter(call, budget)
+	} else {
+		l.callEnded(call, noRoute)
+	}
 	return true
 }
 
@@ -38,7 +43,7 @@ func (l *lane) callEnded(call *buyer, r result) {
 		l.outcome = callFailed
 	}
 	n.schedule(n.now+call.overhead, n, l)
-	if r == answered || r.refusal() { // after a failure some node may still be working on it
+	if !call.adrift {
 		n.spareBuyers = append(n.spareBuyers, call)
 	}
 }

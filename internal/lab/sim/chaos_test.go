@@ -156,7 +156,7 @@ var situations = map[string]func(*world) bool{
 	"no quorum": func(w *world) bool { return !slices.ContainsFunc(w.ledger.voters, w.hasQuorum) },
 	"a gift caught by an outage": func(w *world) bool {
 		for n := range w.nodes {
-			if d := n.deployments[0]; d.purse.Usable() < d.purse.Held() && !w.reachesLedger(n.machine) {
+			if d := n.deployments[0]; d.core.Purse.Usable() < d.core.Purse.Held() && !w.reachesLedger(n.machine) {
 				return true
 			}
 		}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan/chain"
+	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
@@ -16,6 +18,9 @@ type buyer struct {
 	scenario.Arrival
 	visit    visit // at the node where the present attempt entered
 	caller   *lane // nil unless it is a call
+	client   fair.Client
+	terms    chain.Terms
+	adrift   bool // a node that was given up on may still be working on it
 	sentAt   time.Duration
 	overhead time.Duration // CPU time on its way, and waits for a core
 	place    int           // in its node's clients
@@ -50,7 +55,10 @@ func (w *world) offerLoad(stop func() bool) {
 		w.unscored++
 		w.functions[arrival.Function].step(w.sites[arrival.Site]).offered++
 		b := w.spareBuyers.take()
-		*b = buyer{Arrival: arrival}
+		*b = buyer{Arrival: arrival, terms: chain.Terms{Priority: w.functions[arrival.Function].Priority, Left: functionTimeout}}
+		if w.clientOf != nil {
+			b.client = w.clientOf(arrival)
+		}
 		w.sendAttempt(b)
 	}
 }
@@ -99,7 +107,13 @@ func (n *node) admit(b *buyer) {
 		work += n.Costs.GeneratorCPU
 	}
 	b.overhead = work + n.compute(n.machine, work, gatewayWakes)
-	b.visit = visit{buyer: b, here: d, origin: route.Client, worst: noRoute, due: n.now + n.Scenario.Deadline}
+	d.enter(b, n.Scenario.Deadline)
+}
+
+// enter takes a request from a client or from an instance.
+func (d *deployment) enter(b *buyer, budget time.Duration) {
+	b.visit = visit{buyer: b, here: d, worst: noRoute, due: d.now + budget}
+	b.visit.attempts = route.Attempts{Origin: route.Client, Repeatable: d.fn.idempotent}
 	d.count(&d.entered)
 	b.visit.serve()
 }
@@ -130,7 +144,7 @@ func (w *world) attemptEnded(b *buyer, r result) {
 		w.tally.AddVersion(b.Function, b.Site, b.Due, latency, b.version)
 	}
 	w.unscored--
-	if outcome != report.Failed { // after a failure some node may still be working on it
+	if outcome != report.Failed && !b.adrift { // after a failure some node may still be working on it
 		w.spareBuyers = append(w.spareBuyers, b)
 	}
 }

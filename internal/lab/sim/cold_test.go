@@ -36,13 +36,13 @@ func newColdShop(t *testing.T, sites string, quota, least int, start time.Durati
 
 func (s *coldShop) ready() (total int) {
 	for n := range s.nodes {
-		total += n.deployments[0].ready
+		total += n.deployments[0].core.Ready()
 	}
 	return total
 }
 
 func (s *coldShop) running() *node {
-	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.running() && m.node.deployments[0].ready > 0 })].node
+	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.running() && m.node.deployments[0].core.Ready() > 0 })].node
 }
 
 func forColdShops(t *testing.T, test func(*testing.T, *coldShop, int)) {
@@ -99,7 +99,7 @@ func TestMinimumMovesToANamedNodeOnlyOnceItsReplicaIsReady(t *testing.T) {
 		to := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.node != s.running() })]
 		s.scale(&scaleRequest{fn: s.functions[0], instances: least, nodes: []string{to.name}}, forGood)
 		s.advance(s.now + time.Minute)
-		if has := to.node.deployments[0].ready; s.fewest < least || has < least {
+		if has := to.node.deployments[0].core.Ready(); s.fewest < least || has < least {
 			t.Errorf("only %d were ready for a while, and %s has %d", s.fewest, to.name, has)
 		}
 	})

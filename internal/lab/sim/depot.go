@@ -350,3 +350,5 @@ func (n *node) hasWhole(s *snapshot) bool {
 	img := n.image(s)
 	return img != nil && img.whole
 }
+
+func (n *node) imageOf(id string) *image { return n.image(n.snapshotOf[id]) }

@@ -74,8 +74,8 @@ func (n *node) shed(patient bool) (done bool) {
 	recipients := n.recipients()
 	for _, d := range n.deployments {
 		stuck := len(recipients) == 0 || !n.reachesLedger(n.machine)
-		done = done && len(d.instances) == 0 && (d.purse.Held() == 0 || stuck && !(patient && d.purse.Held() >= d.fn.Quota))
-		if unused := d.purse.Held() - len(d.instances); unused > 0 && !d.giving && !stuck {
+		done = done && len(d.instances) == 0 && (d.core.Purse.Held() == 0 || stuck && !(patient && d.core.Purse.Held() >= d.fn.Quota))
+		if unused := d.core.Purse.Held() - len(d.instances); unused > 0 && !d.giving && !stuck {
 			d.give(rules.ShareOut(unused, recipients), false)
 		}
 	}

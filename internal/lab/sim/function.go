@@ -21,6 +21,8 @@ type function struct {
 	costs   Costs // of its runtime
 	callees []int // the indexes of Calls
 
+	idempotent bool // no scenario can say so
+
 	// What the ledger holds.
 	published *snapshot
 	record    *rules.Record

@@ -3,11 +3,12 @@ package sim
 import (
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
-// These, and the behaviour in this file, mirror package gateway.
+// quietSpell is package gateway's.
 const (
 	quietSpell = 500 * time.Millisecond
 	neverFree  = pool.Never
@@ -22,6 +23,7 @@ const (
 	noRoute          // refused at once
 	queuedOut        // refused after waiting here
 	bounced          // refused by the nodes that it was offered to
+	overShare        // refused because its client has had its share
 	instanceFailed
 	nodeLost
 	timedOut
@@ -32,23 +34,24 @@ const (
 )
 
 var resultNames = [results]string{
-	"good", "no_route", "queued_out", "bounced", "instance_failed", "node_lost", "timed_out", "call_failed", "entry_lost", "late",
+	"good", "no_route", "queued_out", "bounced", "over_share",
+	"instance_failed", "node_lost", "timed_out", "call_failed", "entry_lost", "late",
 }
 
 func (r result) refusal() bool { return r > answered && r < instanceFailed }
 
 // A visit is one request on one node, from its arrival there to its answer.
 type visit struct {
-	buyer  *buyer
-	here   *deployment
-	origin route.Origin
-	worst  result
-	tries  int8
-	ended  bool
-	due    time.Duration // for the answer to leave; the budget, until it arrives
+	buyer    *buyer
+	here     *deployment
+	attempts route.Attempts
+	worst    result
+	ended    bool
+	due      time.Duration // for the answer to leave; the budget, until it arrives
 
-	queuedAt, startBy time.Duration // while it is queued
-	rerouted          bool
+	// While it is in the pool.
+	startBy time.Duration
+	request *fair.Request
 
 	// While it is forwarded.
 	call   *conn
@@ -86,67 +89,115 @@ func (d *deployment) setRoutes(table *route.Table) (newlyLost bool) {
 	wasLost := d.router.Lost(d.now)
 	d.router.SetTable(d.now, table, d.connect)
 	newlyLost = !wasLost && d.router.Lost(d.now)
-	if d.state().Parked() && d.choose(route.Client, d.now+d.Scenario.Deadline, false).Verdict == route.Forward {
-		d.recheck()
-	} else if len(d.queue) > 0 {
-		d.reroute(d.router.Free())
+	d.core.Startable = table.Startable
+	if d.core.Parked() && d.wouldForward() {
+		d.core.Recheck()
+	} else if d.core.Waiting() > 0 {
+		d.core.Reroute(d.router.Free())
 	}
 	return newlyLost
 }
 
-func (d *deployment) choose(origin route.Origin, due time.Duration, rerouted bool) route.Choice {
-	state := d.state()
-	wait := d.sizer.Wait(state)
-	if wait == 0 {
-		return route.Choice{Verdict: route.Queue}
-	}
-	return d.router.Choose(d.now, route.Question{
-		Origin: origin, Budget: due - d.now, Wait: wait, Service: d.sizer.Pace(),
-		Standing: d.sizer.Standing(state), Grows: d.sizer.Grows(state), Doubt: d.sizer.Doubt(state),
-		Stranded: d.sizer.Stranded(state) || rerouted && d.sizer.Standing(state),
-	})
+func (d *deployment) wouldForward() bool {
+	wait, service := d.core.Outlook()
+	return d.router.WouldForward(d.now, wait, service, d.core.Sizer.Doubt(d.core.State()), d.Scenario.Deadline)
 }
 
 // serve makes one attempt to find the request an instance.
 func (v *visit) serve() {
 	d := v.here
-	rerouted := v.rerouted
-	v.rerouted = false
-	switch choice := d.choose(v.origin, v.due, rerouted); {
-	case choice.Verdict == route.Refuse && !(rerouted && v.origin == route.Client):
+	if !v.attempts.Begin() {
 		v.end(v.worst)
+		return
+	}
+	here := d.core.Prospect(v.buyer.client, v.buyer.terms.RankAt(d.fn.Priority), false)
+	choice := route.Choice{Verdict: route.Queue}
+	if !here.Immediate() {
+		choice = d.router.Place(d.now, &v.attempts, here, v.due-d.now)
+	}
+	switch {
 	case choice.Verdict == route.Forward:
 		v.forward(choice)
+	case !here.Admitted:
+		v.failed(overShare)
+	case choice.Verdict == route.Refuse:
+		v.end(v.worst)
 	default:
-		v.startBy = d.now + route.StartBy(v.due-d.now, d.sizer.Pace())
+		v.attempts.Stays()
+		v.startBy = d.now + route.StartBy(v.due-d.now, here.Service)
 		d.enqueue(v)
 	}
 }
 
-// attempted takes an attempt's result, and tries again if that is safe.
-func (v *visit) attempted(r result) {
-	if v.tries++; !r.refusal() {
-		v.end(r)
-	} else if v.worst = bounced; v.tries >= route.MaxForwards || v.here.now > v.due {
-		v.end(bounced)
+// failed takes the result of an attempt that brought no answer.
+func (v *visit) failed(r result) {
+	trouble := route.MayHaveRun
+	if r == overShare {
+		trouble = route.OverShare
+	} else if r.refusal() {
+		trouble = route.NotRun
+	}
+	isWorst, again := v.attempts.Failed(trouble)
+	v.worst = max(v.worst, bounced)
+	if isWorst {
+		v.worst = r
+	}
+	switch {
+	case !again:
+		v.end(v.worst)
+	case r == overShare:
+		v.pause()
+	default:
+		v.tryAgain()
+	}
+}
+
+// pause keeps a client waiting that has had its share, unless that is another function.
+func (v *visit) pause() {
+	d := v.here
+	pause, _ := d.refusals.Reserve(d.now, v.buyer.client, fair.RefusalInterval, fair.LongestPause)
+	waited := pause
+	if v.buyer.caller != nil {
+		waited = 0
+	}
+	d.after(waited, func() {
+		if d.router.Paused(&v.attempts, pause, v.due-d.now) {
+			v.tryAgain()
+		} else {
+			v.end(v.worst)
+		}
+	})
+}
+
+func (v *visit) tryAgain() {
+	if v.here.now > v.due {
+		v.end(v.worst)
 	} else {
 		v.serve()
 	}
+}
+
+// refuse ends the request so, unless worse has happened to it before.
+func (v *visit) refuse(r result) {
+	if v.worst >= overShare {
+		r = v.worst
+	}
+	v.end(r)
 }
 
 func (v *visit) forward(to route.Choice) {
 	d := v.here
 	c := d.peers[to.Node].conn
 	v.callee = d.spareVisits.take()
-	*v.callee = visit{buyer: v.buyer, origin: route.SameSite, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v}
+	*v.callee = visit{buyer: v.buyer, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v}
+	v.callee.attempts = route.Attempts{Origin: route.SameSite, Repeatable: v.attempts.Repeatable}
 	d.fn.step(d.site).forwarded++
 	if to.Remote {
-		v.callee.origin = route.OtherSite
+		v.callee.attempts.Origin = route.OtherSite
 		d.fn.step(d.site).exported++
 	}
 	v.call = c
 	c.calls.add(v)
-	d.router.Sent(to.Node)
 	v.buyer.overhead += d.Costs.ForwardCPU + d.compute(d.machine, d.Costs.ForwardCPU, messageWakes)
 	c.send(d.Costs.RequestBytes+d.fn.RequestKB*1024, v.callee)
 }
@@ -165,7 +216,7 @@ func (v *visit) run() {
 	}
 	n := v.from.node
 	v.here, v.due = n.deployments[v.buyer.Function], n.now+v.due
-	if v.origin == route.OtherSite {
+	if v.attempts.Origin == route.OtherSite {
 		v.here.count(&v.here.fromOtherSites)
 	}
 	v.buyer.overhead += n.Costs.ForwardCPU + n.compute(n.machine, n.Costs.ForwardCPU, messageWakes)
@@ -174,15 +225,16 @@ func (v *visit) run() {
 
 func (v *visit) replied(r result, quote time.Duration) {
 	v.call.calls.remove(v)
-	v.here.router.Replied(v.here.now, v.call.other.node.name, quote)
-	if r.refusal() && !route.OutOfTime(v.due-v.here.now, v.here.Scenario.Deadline, quote) {
-		v.here.router.Refused(v.here.now, v.call.other.node.name)
-		if route.Misrouted(v.origin, quote) || v.origin == route.Client && v.here.router.HasSpare() {
-			v.tries--
-		}
-	}
+	d := v.here
+	reply := route.Reply{Node: v.call.other.node.name, Wait: quote, Overloaded: r.refusal() && r != overShare}
+	d.router.Returned(d.now, &v.attempts, reply, v.due-d.now, d.Scenario.Deadline)
 	v.call, v.callee = nil, nil
-	v.attempted(r)
+	if r == answered || r == callFailed {
+		v.end(r)
+		return
+	}
+	v.buyer.adrift = v.buyer.adrift || r == nodeLost
+	v.failed(r)
 }
 
 func (v *visit) end(r result) {
@@ -192,12 +244,13 @@ func (v *visit) end(r result) {
 		return
 	}
 	v.ended, v.worst = true, r
-	if caller := v.buyer.caller; v.origin == route.Client && caller != nil {
+	if caller := v.buyer.caller; v.attempts.Origin == route.Client && caller != nil {
 		caller.callEnded(v.buyer, r)
-	} else if v.origin == route.Client {
+	} else if v.attempts.Origin == route.Client {
 		d.clients.remove(v.buyer)
 		d.attemptEnded(v.buyer, r)
-	} else if v.quote = d.wait(); !v.from.closed {
+	} else if !v.from.closed {
+		v.quote, _ = d.core.Outlook()
 		bytes := d.Costs.ReplyBytes
 		if r != answered {
 			bytes = refusalBytes

@@ -69,13 +69,13 @@ func holdAndWatch(w *world, total int) (flaw *string) {
 		}
 		var ready []*instance
 		for n := range w.nodes {
-			ready = append(ready, slices.DeleteFunc(slices.Clone(n.deployments[0].instances), func(in *instance) bool { return !in.inService() })...)
+			ready = append(ready, slices.DeleteFunc(slices.Clone(n.deployments[0].instances), func(in *instance) bool { return !in.Ready })...)
 		}
 		var unneeded *instance
 		for _, in := range before {
 			switch {
-			case in.inService() && !in.pool.dead:
-			case in.retiredFor != "no longer needed":
+			case in.Ready && !in.pool.dead:
+			case in.Retired != "no longer needed":
 				deaths = append(deaths, w.now)
 			case w.now > unawareAt[in.pool.node]+2*every: // it has had time to report
 				unneeded = in
@@ -142,7 +142,7 @@ func TestScaleRequestCountsNoInstanceThatAReleaseHasEnded(t *testing.T) {
 		ask = func() {
 			w.scale(&scaleRequest{fn: f, instances: quota, done: func(ready int, failure string) {
 				for n := range w.nodes {
-					ready -= n.deployments[0].ready
+					ready -= n.deployments[0].core.Ready()
 				}
 				if answers++; failure != "" {
 					t.Errorf("seed %d: %s", seed, failure)

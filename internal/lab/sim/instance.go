@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -15,6 +16,7 @@ const functionTimeout = 10 * time.Second
 
 // An instance holds a right and room from its fork until its process is gone.
 type instance struct {
+	instances.Instance
 	pool         *deployment
 	id, mode     string
 	snapshot     *snapshot
@@ -23,17 +25,14 @@ type instance struct {
 	saved        time.Duration // of its start, by having been a spare
 	wholeAtBirth bool
 
-	ready, killed bool
-	held          bool // ready, but waiting for the rest of its revision
-	retiredFor    string
-	withdrawn     string // why it is to be retired as soon as it has started
-	frozen        bool
-	runs          int
-	samples       int // run on a whole image
-	hot           int // chunks that its first run has yet to touch
+	killed  bool
+	failure string // why it died before it was ready
+	frozen  bool
+	runs    int
+	samples int // run on a whole image
+	hot     int // chunks that its first run has yet to touch
 
 	lanes []*lane // those that have been needed so far
-	busy  int
 }
 
 // A lane runs one of an instance's requests at a time.
@@ -52,19 +51,18 @@ type lane struct {
 	outcome    result
 }
 
-func (d *deployment) fork() {
+func (d *deployment) fork(source *instances.Source) {
 	d.forks++
-	in := &instance{
-		pool: d, id: fmt.Sprint(d.name, "-", d.forks), mode: d.source.mode,
-		snapshot: d.source.snapshot, image: d.image(d.source.snapshot), started: d.now,
+	s := d.snapshotOf[source.Snapshot]
+	in := &instance{pool: d, id: fmt.Sprint(d.name, "-", d.forks), mode: source.Handle.(string), snapshot: s, image: d.image(s), started: d.now}
+	if in.mode == "" || d.core.ForksLocally(source) {
+		in.mode = event.ModeLocal
 	}
-	if in.mode == "" || d.source.whole && d.forkedFor == in.snapshot {
-		in.mode = "local"
+	in.Instance = instances.Instance{
+		Process: in, Snapshot: s.id, PrivateBytes: int64(d.fn.costs.PrivateMB * 1e6),
+		Lanes: source.Lanes, Concurrency: float64(source.Lanes), // lanes do not slow each other here
 	}
-	d.setShare(d.share.Plus(1))
-	if d.starting++; d.ready+d.starting == 1 {
-		d.firstAt = d.now
-	}
+	d.core.Add(&in.Instance)
 	d.instances = append(d.instances, in)
 	wait, saved := d.wakeSpare(in.image)
 	d.admitInstance(d.fn)
@@ -115,7 +113,6 @@ func (in *instance) takeLane() *lane {
 	if at < 0 {
 		at, in.lanes = len(in.lanes), append(in.lanes, &lane{instance: in})
 	}
-	in.busy++
 	in.lanes[at].inUse = true
 	return in.lanes[at]
 }
@@ -126,7 +123,8 @@ func (in *instance) begin(v *visit) {
 	l.job, l.began, l.beganWhole, l.lookups = v, d.now, l.image.whole, d.fn.Lookups
 	if v != nil {
 		v.buyer.version = l.snapshot.version
-		if v.buyer.runs++; v.buyer.runs > 1 {
+		v.buyer.runs++
+		if v.buyer.runs > 1 && !d.fn.idempotent {
 			d.broke(&d.seen.Promises.OneResponse, "%s ran a request that had been run before", l.id)
 		}
 		if d.Scenario.Score.Contains(d.now - d.zero) {
@@ -219,20 +217,16 @@ func (l *lane) finish() {
 	d, v, outcome := l.pool, l.job, l.outcome
 	took := d.now - l.began
 	l.finishing, l.job, l.inUse, l.calls, l.outcome = false, nil, false, 0, answered
-	l.busy--
 	if l.image.lost {
 		d.broke(&d.seen.Promises.OneSnapshot, "%s answered from an image that was lost", l.id)
 	}
 	if v != nil {
-		ended := pool.Ended{Took: took, Lanes: d.fn.Lanes(), Concurrency: float64(d.fn.Lanes())} // lanes do not slow each other here
-		d.sizer.Served(d.sizer.Share(d.now, ended), l.beganWhole)
-		if d.fn.Lanes() > 1 {
-			d.sizer.Ran(took)
-		}
+		d.core.Answered(v.request, took, l.beganWhole)
+		d.core.Finish(v.request, took)
 		if l.image.whole && l.image.feeding > 0 {
 			l.image.learn()
 		}
-		d.release(l.instance)
+		d.core.Release(&l.Instance)
 		v.end(outcome)
 		return
 	}
@@ -242,16 +236,20 @@ func (l *lane) finish() {
 	switch {
 	case took <= d.Scenario.Deadline:
 		l.admit(took)
-	case l.samples == sampleTries || d.now > l.started+startLimit:
+	case l.samples == instances.SampleTries || d.now > l.started+instances.StartLimit:
 		l.die("the sample request takes longer than the deadline", instanceFailed)
 	default:
 		l.begin(nil)
 	}
 }
 
+func (d *deployment) startsAhead() bool {
+	return d.core.Source() != nil && d.core.Source().Stall >= pool.Never
+}
+
 func (in *instance) admit(sample time.Duration) {
 	d := in.pool
-	if d.source.stall >= pool.Never && !in.image.whole && d.now < in.started+startLimit { // it was started ahead
+	if d.startsAhead() && !in.image.whole && d.now < in.started+instances.StartLimit {
 		d.after(flowStep, func() {
 			if !in.killed {
 				in.admit(sample)
@@ -261,20 +259,7 @@ func (in *instance) admit(sample time.Duration) {
 	}
 	took := d.now - in.started
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceReady, Instance: in.id, Mode: in.mode, Took: took})
-	in.ready = true
-	d.starting, d.ready, d.backoff, d.forkedFor = d.starting-1, d.ready+1, 0, in.snapshot
-	if d.ready == 1 {
-		d.firstAt = d.now
-	}
-	d.sizer.Started(took+in.saved, sample, in.wholeAtBirth)
-	if in.withdrawn != "" {
-		in.retire(in.withdrawn)
-	} else if in.held = d.mustWait(in); in.held {
-		d.releasing = true
-		d.reconcile()
-	} else {
-		d.release(in)
-	}
+	d.core.Admit(&in.Instance, took+in.saved, sample, in.wholeAtBirth)
 	d.changed()
 }
 
@@ -299,16 +284,15 @@ func (in *instance) thaw() {
 	}
 }
 
-// retire takes a ready instance out of service. A busy one is killed when its requests end.
-func (in *instance) retire(why string) {
-	d := in.pool
-	if in.retiredFor != "" {
-		return
-	}
-	in.retiredFor = why
-	d.ready--
-	d.idle = slices.DeleteFunc(d.idle, func(other *instance) bool { return other == in })
-	if in.busy == 0 {
+// HasWholeImage and the next five implement instances.Process. Costs.HandOver stands for the lining up of requests.
+func (in *instance) HasWholeImage() bool    { return in.image.whole }
+func (in *instance) TakesNext() bool        { return false }
+func (in *instance) Retiring()              {}
+func (in *instance) GivesStreamsTime() bool { return false }
+func (in *instance) CutStreamsShort()       {}
+
+func (in *instance) StopIfDone() {
+	if in.Retired != "" && !in.Occupied() {
 		in.kill()
 	}
 }
@@ -318,15 +302,19 @@ func (in *instance) die(why string, r result) {
 	if in.killed {
 		return
 	}
-	if in.ready {
-		in.retire(why)
-	} else {
-		in.retiredFor = why
+	d := in.pool
+	in.failure = why
+	if in.Ready {
+		d.core.Retire(&in.Instance, why)
 	}
 	in.kill()
 	for _, l := range in.lanes {
 		if v := l.job; v != nil {
-			in.pool.after(0, func() { v.end(r) })
+			d.after(0, func() {
+				d.core.Finish(v.request, d.now-l.began)
+				d.core.Release(&in.Instance)
+				v.failed(r)
+			})
 		}
 	}
 }
@@ -338,19 +326,15 @@ func (in *instance) kill() {
 	}
 	in.killed = true
 	d.after(d.fn.costs.Exit, func() {
-		if !in.ready {
-			d.starting--
-			d.fail(in.retiredFor)
-		}
+		d.core.Remove(&in.Instance, in.failure)
 		if img := in.image; img != nil {
 			img.pins--
 			img.lastUse = d.now
 		}
 		d.instances = slices.DeleteFunc(d.instances, func(other *instance) bool { return other == in })
-		d.setShare(d.share.Plus(-1))
 		d.fn.countInstances(d.now-d.zero, -1)
-		d.logAbout(in.snapshot, event.Event{Kind: event.InstanceGone, Instance: in.id, Reason: in.retiredFor})
-		d.reconcile()
+		d.logAbout(in.snapshot, event.Event{Kind: event.InstanceGone, Instance: in.id, Reason: in.Retired})
+		d.core.Reconcile()
 		d.changed()
 	})
 }

@@ -162,8 +162,8 @@ func (d *deployment) give(to map[string]int, recall bool) {
 	d.giving = true
 	settle := func() {
 		d.syncCatalog()
-		d.purse.Settle()
-		d.reconcile()
+		d.core.Purse.Settle()
+		d.core.Reconcile()
 		d.giving = false
 		d.node.rules.Touch(d.fn.Name)
 		d.turn()
@@ -173,18 +173,14 @@ func (d *deployment) give(to map[string]int, recall bool) {
 		return
 	}
 	d.after(d.roundTrip(d.ledger.leader)+d.quorumTrip(d.ledger.leader), func() {
-		kept := max(len(d.instances), d.sizer.Target)
-		if recall {
-			kept = d.sizer.Kept(d.state())
-		}
-		gift, ok := d.purse.Give(to, kept)
-		if d.reconcile(); !ok {
+		gift, ok := d.core.BeginGift(to, recall)
+		if !ok {
 			d.giving = false
 			return
 		}
 		var commit func()
 		commit = func() {
-			if len(d.instances) > d.purse.Usable() {
+			if len(d.instances) > d.core.Purse.Usable() {
 				d.after(giftRetry, commit)
 				return
 			}

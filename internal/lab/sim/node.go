@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/allot"
+	"github.com/forktree/forktree/internal/plan/instances"
 	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
@@ -91,9 +92,9 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	for _, f := range w.functions {
 		d := &deployment{
 			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never,
-			sizer:  pool.Sizer{Automatic: w.Policy.Plan.Automatic(), CostlyForks: f.costs.Servers, Deadline: w.Scenario.Deadline},
 			router: route.New(m.name, w.fleet.Rank(m.name), n.random, n.usable),
 		}
+		d.core = instances.New(poolHost{d}, w.Policy.Plan.Automatic(), w.Scenario.Deadline)
 		d.rules = n.rules.Add(f.Name, poolPort{d})
 		n.deployments = append(n.deployments, d)
 	}
@@ -196,12 +197,12 @@ func (n *node) turn() {
 func (n *node) syncCatalog() {
 	for _, d := range n.deployments {
 		d.syncRecord()
-		before := d.purse.Held()
+		before := d.core.Purse.Held()
 		if !n.unconfirmed && !n.lacksLedger {
-			d.purse.Sync(d.fn.parcels[n.index])
+			d.core.Purse.Sync(d.fn.parcels[n.index])
 		}
-		if d.purse.Held() != before {
-			d.reconcile()
+		if d.core.Purse.Held() != before {
+			d.core.Reconcile()
 			n.rules.Touch(d.fn.Name)
 			n.agent.Stir(n.age())
 		}
@@ -236,8 +237,7 @@ func (n *node) measureCores() {
 	n.idleCPU = max(0, 1-(used-n.cpuUsed)/cores.count/elapsed.Seconds())
 	n.cpuAt, n.cpuUsed = n.now, used
 	for _, d := range n.deployments {
-		held, _ := d.olderThan(d.sizer.HeldAfter())
-		d.sizer.Computed(elapsed, d.computed, d.state(), held)
+		d.core.Computed(elapsed, d.computed)
 		d.computed = 0
 	}
 }

@@ -40,7 +40,7 @@ func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
 	f.setMin(least)
 	ready := func() (total int) {
 		for n := range w.nodes {
-			total += n.deployments[0].ready
+			total += n.deployments[0].core.Ready()
 		}
 		return total
 	}
@@ -66,7 +66,7 @@ func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
 			describe("the request failed: %s", failure)
 		}
 		for _, m := range named {
-			if has := m.node.deployments[0].ready; failure == "" && has < pins[m.name] {
+			if has := m.node.deployments[0].core.Ready(); failure == "" && has < pins[m.name] {
 				describe("the request was called ready with %d on %s", has, m.name)
 			}
 		}
@@ -131,7 +131,7 @@ func pinUnderLoad(t *testing.T, r *rand.Rand) (flaw string) {
 			f.setMin(least)
 		}
 		for n := range w.nodes {
-			ready += n.deployments[0].ready
+			ready += n.deployments[0].core.Ready()
 		}
 		if asked > 0 && ready < least {
 			describe("only %d were ready", ready)
@@ -181,7 +181,7 @@ func TestRequestThatNamesEveryNodeIsMetByAMinimumThatFillsTheQuota(t *testing.T)
 					}
 					counts := func() (each []int, total int) {
 						for _, m := range w.machines {
-							each, total = append(each, m.node.deployments[0].ready), total+m.node.deployments[0].ready
+							each, total = append(each, m.node.deployments[0].core.Ready()), total+m.node.deployments[0].core.Ready()
 						}
 						return each, total
 					}

@@ -1,12 +1,11 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/instances"
 	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
@@ -47,8 +46,6 @@ func (p machinePort) Observe(int64) (seen plan.Observation, freeMemory int64) {
 
 // A depotPort implements rules.Depot.
 type depotPort struct{ *node }
-
-func (p depotPort) imageOf(id string) *image { return p.image(p.snapshotOf[id]) }
 
 func (p depotPort) Copies(id string) rules.Copies {
 	s := p.snapshotOf[id]
@@ -126,44 +123,35 @@ func (p depotPort) Expect([]*rules.Revision) {}
 type poolPort struct{ *deployment }
 
 func (p poolPort) Status() rules.PoolStatus {
-	serving := p.source.snapshot != nil
-	status := rules.PoolStatus{Local: plan.Local{
-		Serving: serving, Slow: serving && !p.source.whole, Speed: p.sizer.Speed(),
-		Ready: p.ready, Outgoing: p.remixer.Outgoing(), Live: len(p.instances),
-		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
-		Entered: p.entered, FromOtherSites: p.fromOtherSites, Lost: p.router.Lost(p.now),
-		Service: p.sizer.Service(), StartTime: p.sizer.StartTime(), Usage: p.sizer.Usage(),
-	}}
-	p.describeOpen(&status.Local)
+	status := rules.PoolStatus{Local: p.core.Describe()}
+	status.Entered, status.FromOtherSites, status.Lost = p.entered, p.fromOtherSites, p.router.Lost(p.now)
 	if p.spare != nil {
 		status.Spares = 1
 	}
-	if p.now < p.forkAt {
-		status.Failure = p.failure
+	if why, holdsBack := p.core.Failure(); holdsBack {
+		status.Failure = why
 	}
 	return status
 }
 
 func (p poolPort) SetSources(sources rules.Sources) {
-	var from forkSource
-	if s := sources.Main; s != nil {
-		from = forkSource{snapshot: s.Program.(*snapshot), whole: s.Copies.Whole, onDisk: s.OnDisk, stall: s.Stall, mode: s.Mode}
-	}
-	p.setSource(from)
+	p.core.SetCanary(p.describe(sources.Canary), sources.Percent)
+	p.core.SetSource(p.newest.id, p.describe(sources.Main))
+	p.core.Reconcile()
 }
 
 func (p poolPort) Advise(order *plan.Order) {
-	p.sizer.Allowance, p.runsInFleet = order.Allowance, order.Outlook.FleetReady > 0
-	p.setShare(allot.Share{Allotment: order.Allotment, Instances: p.share.Instances})
+	p.core.Sizer.Allowance, p.core.RunsInFleet = order.Allowance, order.Outlook.FleetReady > 0
+	p.core.SetAllotment(order.Allotment)
 }
 
-func (p poolPort) SetKeep(instances int)                         { p.sizer.Keep = instances }
-func (p poolPort) SetCeiling(instances *int)                     { p.ceiling = instances }
+func (p poolPort) SetKeep(instances int)                         { p.core.Sizer.Keep = instances }
+func (p poolPort) SetCeiling(instances *int)                     { p.core.Ceiling = instances }
 func (p poolPort) SetRoutes(table *route.Table) (newlyLost bool) { return p.setRoutes(table) }
 
 func (p poolPort) SetTarget(instances int) {
-	p.sizer.Target = instances
-	p.reconcile()
+	p.core.Sizer.Target = instances
+	p.core.Reconcile()
 }
 
 func (p poolPort) Give(to map[string]int, recall bool) {
@@ -172,37 +160,18 @@ func (p poolPort) Give(to map[string]int, recall bool) {
 	}
 }
 
-func (p poolPort) Serves() (ids []string) {
-	for _, s := range p.serves() {
-		ids = append(ids, s.id)
-	}
-	return ids
-}
+func (p poolPort) Serves() []string             { return p.core.Serves() }
+func (p poolPort) Uses(id string) instances.Use { return p.core.Uses(id) }
 
-func (p poolPort) Uses(id string) (use rules.Use) {
-	s := p.snapshotOf[id]
-	for _, in := range p.instances {
-		if in.snapshot == s {
-			use.Live++
-		}
-		if in.snapshot == s && in.inService() {
-			use.Ready++
-		}
-	}
-	use.Source, use.PrivateBytes = s == p.source.snapshot, int64(float64(use.Live)*p.fn.costs.PrivateMB*1e6)
-	return use
+func (p poolPort) Withdraw(id, why string) {
+	p.core.Withdraw(id, why)
+	p.core.Recheck()
+	p.changed()
 }
-
-func (p poolPort) Withdraw(id, why string) { p.withdraw(p.snapshotOf[id], why) }
 
 func (p poolPort) Dismiss(why string) {
-	p.sizer.Target, p.sizer.Keep, p.source = 0, 0, forkSource{}
-	for _, in := range slices.Clone(p.instances) {
-		if in.ready {
-			in.retire(why)
-		}
-	}
-	p.recheck()
+	p.core.Dismiss(why)
+	p.core.Recheck()
 }
 
 // Fit implements rules.Program, as does the next.

@@ -142,7 +142,7 @@ func (w *world) followKnative(f *function) error {
 		sample := policy.Sample{Second: int(now / time.Second), Concurrency: policy.Concurrency(f.requestTime.Seconds(), f.refused, w.Scenario.Deadline, time.Second)}
 		f.requestTime, f.refused = 0, 0
 		for n := range w.nodes {
-			sample.Ready += n.deployments[f.index].ready
+			sample.Ready += n.deployments[f.index].core.Ready()
 		}
 		wanted, decided, err := decider.Observe(sample)
 		if err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
+	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/quota"
 )
 
@@ -75,6 +76,7 @@ type world struct {
 
 	overhear     func(from *node, sent agent.Envelope) // if set, sees every planning message
 	steer        func(*scenario.Arrival)               // if set, may change where a buyer enters
+	clientOf     func(scenario.Arrival) fair.Client    // if set, tells buyers apart; those of a bench run have one address
 	overseeFence func(victim *machine)                 // if set, sees every fencing command start
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -139,7 +140,12 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 			func(p report.Promises) int { return p.LinkSlots },
 		},
 		"one response": {
-			func(n *node) { n.deployments[0].queue = nil },
+			func(n *node) {
+				core := n.deployments[0].core
+				for _, w := range slices.Collect(core.Waiters) {
+					core.Dequeue(w)
+				}
+			},
 			func(p report.Promises) int { return p.OneResponse },
 		},
 		"one snapshot": {

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"time"
-
-	"github.com/forktree/forktree/internal/plan/pool"
 )
 
 // A spare is a pool's next clone, restored ahead. Unlike a real one, it is gone as soon as it is given up.
@@ -13,13 +11,12 @@ type spare struct {
 }
 
 func (d *deployment) tendSpare() {
-	if !d.fn.costs.Servers || !d.fillsStandby() || !d.sizer.Automatic {
+	if !d.fn.costs.Servers || !d.fillsStandby() {
 		return
 	}
 	var img *image
-	if d.source.whole && !d.cold && len(d.instances) < d.allowed() &&
-		pool.KeepsSpare(d.ready, d.starting, d.runsInFleet, d.now-d.lastFork) {
-		img = d.image(d.source.snapshot)
+	if d.core.WantsSpare() {
+		img = d.imageOf(d.core.Source().Snapshot)
 	}
 	if d.spare != nil && d.spare.image != img {
 		d.dropSpare()
@@ -43,7 +40,6 @@ func (d *deployment) dropSpare() {
 // the time until that can run its sample, or 0 if there is no spare of its image, and the time that was saved.
 func (d *deployment) wakeSpare(img *image) (wait, saved time.Duration) {
 	s := d.spare
-	d.lastFork = d.now
 	d.dropSpare()
 	for i := 0; d.spares > max(d.room.Free, 0); i++ {
 		d.deployments[i].dropSpare()

@@ -119,7 +119,7 @@ func TestAnyThreeOfNineNodesMayDie(t *testing.T) {
 				if set>>i&1 == 1 {
 					dead = append(dead, m.name)
 				} else {
-					usable += min(m.node.deployments[0].purse.Held(), atRest.Scenario.Fleet.InstancesPerNode)
+					usable += min(m.node.deployments[0].core.Purse.Held(), atRest.Scenario.Fleet.InstancesPerNode)
 				}
 			}
 			for site := 0; len(dead) == 3 && site < 3; site++ {

@@ -227,7 +227,7 @@ func (n *node) describeProcess(seen *fault.Node) {
 		seen.Copies = append(seen.Copies, held)
 	}
 	for _, d := range n.deployments {
-		seen.Rights += d.purse.Held()
+		seen.Rights += d.core.Purse.Held()
 		for _, in := range d.instances {
 			if !in.killed && !in.frozen {
 				seen.Instances = append(seen.Instances, in.id)

@@ -104,7 +104,7 @@ func (v *versionWatch) look(w *world) {
 				v.flaw = fmt.Sprintf("versions: %s started %s after version %d", n.name, in.snapshot.id, seen.highest)
 			}
 			seen.started[in], seen.highest = true, max(seen.highest, version)
-			if in.inService() && in.snapshot != d.newest && w.now > seen.replacedAt[version]+takeover.Limit+time.Second {
+			if in.Ready && in.snapshot != d.newest && w.now > seen.replacedAt[version]+takeover.Limit+time.Second {
 				took := w.now - seen.replacedAt[version]
 				v.flaw = fmt.Sprintf("versions: %s served %s for %v after hearing of the next", n.name, in.snapshot.id, took)
 			}
@@ -115,7 +115,7 @@ func (v *versionWatch) look(w *world) {
 // interims lists the nodes that run a revision whose copy they finished after it was replaced.
 func interims(w *world) (nodes []*node) {
 	for n := range w.nodes {
-		if s, ok := n.deployments[0].rules.Interim(); ok && n.deployments[0].runs(w.snapshotOf[s]) {
+		if s, ok := n.deployments[0].rules.Interim(); ok && n.deployments[0].core.Runs(s) {
 			nodes = append(nodes, n)
 		}
 	}
@@ -268,7 +268,7 @@ func TestNoNodeStartsTheCopyInHandAfterARollback(t *testing.T) {
 				f.setRecord(first, w.named[first.storedOn[0]], w.named[first.storedOn[1]])
 			}
 		}
-		if s := inHand[d]; s != nil && slices.Contains(d.serves(), s) {
+		if s := inHand[d]; s != nil && slices.Contains(d.core.Serves(), s.id) {
 			t.Fatalf("%s started %s after the rollback", n.name, s.id)
 		}
 	}

@@ -57,11 +57,11 @@ func (w *world) sampleSites() {
 		for _, d := range n.deployments {
 			g := &d.fn.stepAt(w.now-w.zero-report.Step, n.site.index).gauges
 			g[gaugeLive] += len(d.instances)
-			g[gaugeReady] += d.ready
-			g[gaugeTarget] += d.sizer.Target
-			g[gaugeQueued] += len(d.queue)
-			g[gaugeRights] += d.purse.Held()
-			g[gaugeSpendable] += d.state().Limit
+			g[gaugeReady] += d.core.Ready()
+			g[gaugeTarget] += d.core.Sizer.Target
+			g[gaugeQueued] += d.core.Queued()
+			g[gaugeRights] += d.core.Purse.Held()
+			g[gaugeSpendable] += d.core.State().Limit
 			if img := n.image(d.newest); img != nil && img.whole {
 				g[gaugeWhole]++
 			} else if img != nil {

@@ -52,6 +52,11 @@ func (r Room) For(s Share) int {
 // Most is how many it may have in all.
 func (r Room) Most(s Share) int { return s.Limit(s.Instances + r.For(s)) }
 
+// Grants reports whether a function's share may change so.
+func (r Room) Grants(before, after Share) bool {
+	return after.Instances-before.Instances <= r.For(before)
+}
+
 // After returns the room once a function's share has changed.
 func (r Room) After(before, after Share) Room {
 	return Room{r.Free + before.Instances - after.Instances, r.reserved + after.unused() - before.unused()}

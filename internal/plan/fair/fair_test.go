@@ -191,7 +191,7 @@ func TestAMillionClientsTakeNoMoreMemoryAndHideNoBot(t *testing.T) {
 	if a := s.accounts.find(bot); a == nil || a.cost != time.Second {
 		t.Errorf("the bot's account is %+v", a)
 	}
-	if size := unsafe.Sizeof(*s.accounts.sets); size > 100<<10 || len(s.long.running) > 0 {
+	if size := unsafe.Sizeof(*s.accounts.sets) + sets*unsafe.Sizeof(*s.accounts.sets[0]); size > 100<<10 || len(s.long.running) > 0 {
 		t.Errorf("the table takes %d bytes, and %d requests are still listed", size, len(s.long.running))
 	}
 }

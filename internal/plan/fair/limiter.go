@@ -21,3 +21,7 @@ func (l *Limiter) Reserve(now time.Duration, client Client, interval, horizon ti
 	*turn = nextTurn(now + ahead + interval)
 	return ahead, true
 }
+
+// A client that is refused for its own excess hears so once in RefusalInterval, and
+// within LongestPause. A bot that asks again at once thus costs little CPU.
+const RefusalInterval, LongestPause = 10 * time.Millisecond, time.Second

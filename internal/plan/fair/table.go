@@ -14,9 +14,9 @@ type entry interface {
 	weight(now time.Duration) float64
 }
 
-// A table remembers the clients that weigh most, however many come. It takes no
-// memory before the first.
-type table[T entry] struct{ sets *[sets]set[T] }
+// A table remembers the clients that weigh most, however many come. A set takes no
+// memory before its first.
+type table[T entry] struct{ sets *[sets]*set[T] }
 
 type set[T entry] struct {
 	clients [ways]Client
@@ -25,10 +25,10 @@ type set[T entry] struct {
 
 // find returns nil for a client that is not in the table.
 func (t *table[T]) find(client Client) *T {
-	if t.sets == nil {
+	if t.sets == nil || t.sets[client%sets] == nil {
 		return nil
 	}
-	set := &t.sets[client%sets]
+	set := t.sets[client%sets]
 	for i, other := range set.clients {
 		if other == client {
 			return &set.entries[i]
@@ -43,9 +43,12 @@ func (t *table[T]) claim(now time.Duration, client Client) *T {
 		return found
 	}
 	if t.sets == nil {
-		t.sets = new([sets]set[T])
+		t.sets = new([sets]*set[T])
 	}
-	set := &t.sets[client%sets]
+	if t.sets[client%sets] == nil {
+		t.sets[client%sets] = new(set[T])
+	}
+	set := t.sets[client%sets]
 	lightest, least := 0, set.entries[0].weight(now)
 	for i := 1; i < ways; i++ {
 		if weight := set.entries[i].weight(now); weight < least {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/workset"
@@ -121,7 +122,7 @@ type Pool interface {
 	// Serves lists the snapshots that may yet be given a request: its sources, and those of its instances.
 	Serves() []string
 	// Uses says what a snapshot is to the pool.
-	Uses(snapshot string) Use
+	Uses(snapshot string) instances.Use
 	// Withdraw ends a snapshot's instances once they have answered, and has the requests that waited for them routed again.
 	Withdraw(snapshot, why string)
 	// Dismiss is Withdraw for every snapshot.
@@ -134,13 +135,6 @@ type PoolStatus struct {
 	Spares       int    // beside Live
 	PrivateBytes int64  // set aside for its instances
 	Failure      string // set while forks are held back for it
-}
-
-// A Use is what one snapshot is to a pool.
-type Use struct {
-	Source       bool // the pool forks from it
-	Live, Ready  int  // instances
-	PrivateBytes int64
 }
 
 // Sources are what a pool may fork from.

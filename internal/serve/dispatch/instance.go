@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -20,17 +20,10 @@ import (
 )
 
 const (
-	// startLimit ends a fork that hangs, within a scale-out's 30 s.
-	startLimit = 25 * time.Second
-	// sampleTries is how often a clone with its whole image may miss the deadline,
-	// and how often any clone may answer 5xx.
-	sampleTries = 5
 	// coldSampleTries is how often a replica may miss it, since it has yet to compile its code.
 	coldSampleTries = 100
 	// samplePause is how much longer a server is left alone after each further failure.
 	samplePause = 500 * time.Millisecond
-	// After a fork fails, the next waits, longer each time.
-	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
 )
 
 var errImageGone = errors.New("the image is gone")
@@ -48,25 +41,24 @@ type Info struct {
 // An instance holds a right and room from before its process exists until after
 // that is gone. Its fields are under the pool's lock.
 type instance struct {
-	Info
-	snapshot     snapshot.ID
-	privateBytes int64 // the most memory that it may gather beside the image
-	growth       pool.Growth
-	process      runtime.Instance
-	saved        time.Duration // of its start, by having been a spare
-	ahead        *spare        // set from the beginning, if it is or was one
-	whole        <-chan struct{}
-	lanes        int     // requests that it can have at once
-	concurrency  float64 // how many of those it really works on at once
-	busy         int     // those that it has, and one more if that is lined up
-	slow         bool    // nothing is lined up behind what it is doing now
-	overdue      int     // requests that ran past their timeout, and still have lanes
-	idempotent   bool    // as its own revision says
-	held         bool    // ready, but waiting for the rest of its revision
-	retired      string  // why; it takes no further request
-	withdrawn    string  // why it is to be retired as soon as it has started
-	traced       bool    // it shows, or will, what requests read
-	unseen       int     // requests that it has served since its trace was looked at
+	instances.Instance
+	pool *Pool
+	// These are as in Info.
+	ID, Mode, Parent string
+	PID              int
+	Started          time.Time
+
+	snapshot   snapshot.ID
+	growth     pool.Growth
+	process    runtime.Instance
+	saved      time.Duration // of its start, by having been a spare
+	ahead      *spare        // set from the beginning, if it is or was one
+	whole      <-chan struct{}
+	slow       bool // nothing is lined up behind what it is doing now
+	overdue    int  // requests that ran past their timeout, and still have lanes
+	idempotent bool // as its own revision says
+	traced     bool // it shows, or will, what requests read
+	unseen     int  // requests that it has served since its trace was looked at
 
 	limits    streamLimits
 	streams   openStreams
@@ -78,11 +70,34 @@ type instance struct {
 func (p *Pool) Instances() []Info {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	infos := make([]Info, len(p.instances))
-	for i, in := range p.instances {
-		infos[i] = in.Info
+	infos := make([]Info, 0, len(p.rules.All()))
+	for in := range p.instances {
+		infos = append(infos, in.info())
 	}
 	return infos
+}
+
+func (in *instance) info() Info {
+	return Info{
+		ID: in.ID, Function: in.pool.function, Snapshot: in.Snapshot, Mode: in.Mode, Parent: in.Parent,
+		PID: in.PID, Ready: in.Ready, Started: in.Started,
+	}
+}
+
+func instanceOf(in *instances.Instance) *instance {
+	if in == nil {
+		return nil
+	}
+	return in.Process.(*instance)
+}
+
+// instances yields all but a spare, with mu held.
+func (p *Pool) instances(yield func(*instance) bool) {
+	for _, in := range p.rules.All() {
+		if !yield(instanceOf(in)) {
+			return
+		}
+	}
 }
 
 // AsCold returns the source as one of replicas.
@@ -94,16 +109,19 @@ func (s Source) AsCold() Source {
 func (s Source) privateBytes() int64 { return s.CopyBytes + s.Function.DirtyBudgetBytes }
 
 func (p *Pool) newInstance(source Source) *instance {
-	in := &instance{snapshot: source.Snapshot, lanes: source.Function.Lanes(), privateBytes: source.privateBytes(), Info: Info{
-		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function, Snapshot: source.Snapshot.String(),
-	}}
-	in.idempotent = source.Function.Idempotent
-	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
+	in := &instance{pool: p, snapshot: source.Snapshot, idempotent: source.Function.Idempotent}
+	in.ID = fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16)
+	lanes := source.Function.Lanes()
+	in.Instance = instances.Instance{
+		Process: in, Snapshot: source.Snapshot.String(), PrivateBytes: source.privateBytes(),
+		Lanes: lanes, Concurrency: cmp.Or(source.Concurrency, float64(lanes)),
+	}
 	return in
 }
 
 // fork starts an instance, with mu held and its room taken.
-func (p *Pool) fork(source Source) {
+func (p *Pool) fork(from *instances.Source) {
+	source := *sourceOf(from)
 	if _, expires := source.Function.Expiry(); expires && !source.Cold && !source.Function.ClonedAt(p.node.Now()) {
 		source = source.AsCold() // it has expired since the pool was given it
 	}
@@ -111,18 +129,14 @@ func (p *Pool) fork(source Source) {
 	if in == nil {
 		in = p.newInstance(source)
 	}
-	p.lastFork = time.Now()
-	in.Mode, in.Parent, in.Started = source.Mode, source.Parent, p.lastFork
+	in.Mode, in.Parent, in.Started = source.Mode, source.Parent, time.Now()
 	traced := !source.Cold && p.beginTrace(in, source)
 	if source.Cold {
 		in.Mode, in.Parent = event.ModeCold, ""
-	} else if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
+	} else if source.Mode == "" || p.rules.ForksLocally(from) {
 		in.Mode, in.Parent = event.ModeLocal, p.node.Name
 	}
-	p.instances = append(p.instances, in)
-	if p.starting++; p.ready+p.starting == 1 {
-		p.firstAt = in.Started
-	}
+	p.rules.Add(&in.Instance)
 	p.log(in, event.Event{Kind: event.InstanceStarted, Mode: in.Mode, Parent: in.Parent})
 	if in.ahead != nil {
 		return
@@ -146,9 +160,9 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	defer func() { unpin() }()
 	wholeAtBirth := poll.Closed(img.Whole())
 
-	start, limit, tries := p.node.Runtime.Clone, startLimit, sampleTries
+	start, limit, tries := p.node.Runtime.Clone, instances.StartLimit, instances.SampleTries
 	if in.ahead == nil && in.Mode == event.ModeCold {
-		start, limit, tries = p.startReplica, startLimit+fn.WarmupTimeout, coldSampleTries
+		start, limit, tries = p.startReplica, instances.StartLimit+fn.WarmupTimeout, coldSampleTries
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, limit)
 	defer cancel()
@@ -214,7 +228,7 @@ func (p *Pool) grow(in *instance, bytes int64) bool {
 	if p.node.FreeMemory.Add(-bytes) < 0 {
 		return false
 	}
-	in.privateBytes += bytes
+	in.PrivateBytes += bytes
 	return true
 }
 
@@ -224,7 +238,7 @@ func (p *Pool) replace(in *instance) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.retire(in, "it asked to be replaced")
-	p.reconcile()
+	p.rules.Reconcile()
 	p.node.Changed(p.function)
 }
 
@@ -243,7 +257,7 @@ func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, 
 		took := time.Since(began)
 		// A pool may spend a request on finding each of its connections dead.
 		if answer, _ := abi.ParseResponse(response); answer.Status >= http.StatusInternalServerError {
-			if failures++; failures == sampleTries {
+			if failures++; failures == instances.SampleTries {
 				return 0, fmt.Errorf("the sample request was answered with %d", answer.Status)
 			}
 			if fn.Runtime == manifest.RuntimeProcess { // which may be shedding load, or about to reconnect
@@ -283,49 +297,14 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	p.log(in, event.Event{Kind: event.InstanceReady, Mode: in.Mode, Took: took})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	in.Ready = true
-	if p.starting, p.ready = p.starting-1, p.ready+1; p.ready == 1 {
-		p.firstAt = time.Now()
-	}
-	p.failure, p.backoff = "", 0
-	p.sizer.Started(took+in.saved, sample, wholeAtBirth) // the next fork may find no spare
-	if !p.isCanary(in) {
-		p.forkedFor = in.snapshot
-	}
-	if p.stopping {
-		p.retire(in, nodeStops)
-	} else if in.withdrawn != "" {
-		p.retire(in, in.withdrawn)
-	} else if in.held = p.mustWait(in); in.held {
-		p.reconcile()
-	} else {
-		p.offer(in)
-	}
+	p.rules.Admit(&in.Instance, took+in.saved, sample, wholeAtBirth)
 	p.node.Changed(p.function)
 }
 
 // retire takes a ready instance out of service, with mu held. A busy one is
 // stopped when its request ends.
 func (p *Pool) retire(in *instance, why string) {
-	if in.retired != "" {
-		return
-	}
-	if in.overdue > 0 && (poll.Closed(in.process.Retiring()) || poll.Closed(in.process.Gone())) {
-		why = runtime.ErrTimeout.Error()
-	}
-	in.retired, in.retiredAt, in.Ready = why, time.Now(), false
-	p.ready--
-	p.idle = slices.DeleteFunc(p.idle, func(other *instance) bool { return other == in })
-	p.limitStreams(in)
-	in.stopIfDone()
-}
-
-// stopIfDone stops an instance that is retired and has no request, or one for whose answer nobody waits. mu is held.
-func (in *instance) stopIfDone() {
-	if in.retired != "" && (in.busy+in.streams.Open() == 0 || in.overdue > 0) {
-		in.stopped = true
-		in.process.Stop()
-	}
+	p.rules.Retire(&in.Instance, why)
 }
 
 // end gives back the right and the room of an instance that has no process.
@@ -337,30 +316,14 @@ func (p *Pool) end(in *instance, startErr error) {
 		p.endSpare()
 		return
 	}
+	var failure string
 	if startErr != nil {
-		p.starting--
-		in.retired = startErr.Error()
-		if p.isCanary(in) {
-			p.canaryAt = time.Now().Add(maxBackoff)
-		} else {
-			p.fail(startErr)
-		}
+		failure = startErr.Error()
 	}
-	p.retire(in, "its process died")
-	p.instances = slices.DeleteFunc(p.instances, func(other *instance) bool { return other == in })
-	p.giveRoomBack()
-	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.retired})
-	p.reconcile()
+	p.rules.Remove(&in.Instance, failure)
+	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.Retired})
+	p.rules.Reconcile()
 	p.node.Changed(p.function)
-}
-
-// fail holds further forks back for a while, with mu held. Forks that fail
-// together count once.
-func (p *Pool) fail(err error) {
-	if time.Now().After(p.forkAt) {
-		p.backoff = min(maxBackoff, max(minBackoff, 2*p.backoff))
-	}
-	p.failure, p.forkAt = event.Text(err.Error()), time.Now().Add(p.backoff)
 }
 
 func (p *Pool) log(in *instance, e event.Event) {

@@ -1,9 +1,7 @@
 package dispatch
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
@@ -31,19 +29,19 @@ type streamLimits struct {
 
 // openStreams are an instance's.
 type openStreams struct {
-	pool.Streams
 	inLanes, beside map[*stream]bool
 	cutOff          *time.Timer // nil unless the instance is retired
 	hurried         bool        // they get no more time
 }
 
 func (in *instance) prepareStreams(fn manifest.Function) {
+	in.StreamGrace = fn.StreamGrace
 	in.limits = streamLimits{fn.Streaming, fn.Timeout, fn.MaxBodyBytes}
 	in.streams = openStreams{inLanes: map[*stream]bool{}, beside: map[*stream]bool{}}
 	if _, probed := in.process.(runtime.Prober); fn.Streams != nil {
-		in.streams.Streams = pool.StatedStreams(*fn.Streams)
+		in.Streams = pool.StatedStreams(*fn.Streams)
 	} else if probed {
-		in.streams.Streams = pool.ProbedStreams(manifest.MaxStreams)
+		in.Streams = pool.ProbedStreams(manifest.MaxStreams)
 	}
 }
 
@@ -52,13 +50,13 @@ func (p *Pool) openStream(s *stream) {
 		return
 	}
 	if s.toHead > 0 {
-		p.learnFrom(&s.visit, s.toHead, p.running[p.findRunning(s.joined)].behind)
+		p.learnFrom(&s.visit, s.toHead)
 	}
 	in := s.on
 	s.open = true
 	p.enterLane(s)
-	in.streams.Opened()
-	if in.retired != "" {
+	in.Streams.Opened()
+	if in.Retired != "" {
 		p.limitStreams(in)
 	}
 	p.freeLanes(in)
@@ -66,13 +64,13 @@ func (p *Pool) openStream(s *stream) {
 
 // freeLanes moves as many streams beside the lanes as may be there.
 func (p *Pool) freeLanes(in *instance) {
-	for len(in.streams.inLanes) > in.streams.Held() {
+	for len(in.streams.inLanes) > in.Streams.Held() {
 		s := anyOf(in.streams.inLanes)
 		p.leaveLane(s, s.toHead)
 		in.streams.beside[s] = true
 		p.release(in)
 	}
-	if in.retired == "" && in.streams.BeginProbe(in.lanes) {
+	if in.Retired == "" && in.Streams.BeginProbe(in.Lanes) {
 		go p.probe(in)
 	}
 }
@@ -91,7 +89,7 @@ func (p *Pool) probe(in *instance) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	in.streams.EndProbe(in.lanes, threads, answered)
+	in.Streams.EndProbe(in.Lanes, threads, answered)
 	p.freeLanes(in)
 }
 
@@ -110,13 +108,12 @@ func (p *Pool) leaveLane(s *stream, took time.Duration) {
 	if p.streamLanes[s.client] == 0 {
 		delete(p.streamLanes, s.client)
 	}
-	p.stopRunning(s.joined)
-	p.shares.Leave(time.Since(p.born), s.joined, took)
+	p.rules.Finish(s.joined, took)
 }
 
 func (p *Pool) closeStream(s *stream, err error) {
 	in := s.on
-	in.streams.Closed()
+	in.Streams.Closed()
 	p.judge(in, err)
 	hadLane := in.streams.inLanes[s]
 	if hadLane {
@@ -125,8 +122,8 @@ func (p *Pool) closeStream(s *stream, err error) {
 	delete(in.streams.beside, s)
 	switch {
 	case !hadLane:
-		p.offer(in)
-	case len(in.streams.inLanes) < in.streams.Held():
+		p.rules.Offer(&in.Instance)
+	case len(in.streams.inLanes) < in.Streams.Held():
 		p.handLaneTo(anyOf(in.streams.beside))
 	default:
 		p.releaseWhenOver(in, err)
@@ -137,27 +134,26 @@ func (p *Pool) closeStream(s *stream, err error) {
 func (p *Pool) handLaneTo(s *stream) {
 	delete(s.on.streams.beside, s)
 	p.enterLane(s)
-	s.joined = &fair.Request{} // of no client, since it cannot be refused
-	p.running = append(p.running, running{request: s.joined, on: s.on, since: time.Now()})
+	s.joined = p.rules.Occupy(&s.on.Instance)
 }
 
 // limitStreams gives those of a retired instance their time.
 func (p *Pool) limitStreams(in *instance) {
-	if in.streams.Open() == 0 || in.streams.cutOff != nil {
+	if in.Streams.Open() == 0 || in.streams.cutOff != nil {
 		return
 	}
 	grace := in.limits.StreamGrace
-	if in.retired == allot.GaveWay || in.streams.hurried {
+	if in.Retired == allot.GaveWay || in.streams.hurried {
 		grace = 0
 	}
 	in.streams.cutOff = time.AfterFunc(time.Until(in.retiredAt.Add(grace)), func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		in.streams.cutOff = nil
-		if in.retired == "" {
+		if in.Retired == "" {
 			return
 		}
-		if open := in.streams.Open(); open > 0 {
+		if open := in.Streams.Open(); open > 0 {
 			p.log(in, event.Event{Kind: event.WorkCutOff, Reason: fmt.Sprintf("open streams: %d; see stream_grace", open)})
 		}
 		for _, streams := range []map[*stream]bool{in.streams.inLanes, in.streams.beside} {
@@ -168,77 +164,35 @@ func (p *Pool) limitStreams(in *instance) {
 	})
 }
 
-// streamGrace is as in pool.Mix.
-func (p *Pool) streamGrace() (grace time.Duration) {
-	for _, in := range p.instances {
-		if in.Ready && in.streams.Open() > 0 {
-			grace = max(grace, in.limits.StreamGrace)
-		}
-	}
-	return grace
-}
-
-// hurryStreams cuts those of retired instances short, for as many as stand in the way of new ones.
-func (p *Pool) hurryStreams(want int) {
-	waits := func(in *instance) bool {
-		return in.streams.cutOff != nil && !in.streams.hurried && in.streams.Open() > 0
-	}
-	if want <= p.ready+p.starting || !slices.ContainsFunc(p.instances, waits) || time.Now().Before(p.forkAt) {
-		return
-	}
-	for _, in := range p.instances {
-		if in.retired != "" && !waits(in) { // its place is about to be free
-			want--
-		}
-	}
-	for _, in := range p.instances {
-		if waits(in) && pool.CutsStreamsShort(p.state(), len(p.instances), want) {
-			in.streams.hurried = true
-			in.streams.cutOff.Reset(0)
-			want--
-		}
-	}
-}
-
-// byStreams puts first the instance that would end soonest.
-func byStreams(a, b *instance) int { return cmp.Or(a.streams.Open()-b.streams.Open(), a.busy-b.busy) }
-
 // recall puts an instance back in service that was not needed, and is still waiting for its streams. It reports whether there was one.
 func (p *Pool) recall() bool {
-	at := slices.IndexFunc(p.instances, func(in *instance) bool {
-		return in.retired == allot.NotNeeded && in.streams.cutOff != nil && !in.streams.hurried && !in.stopped && in.withdrawn == "" &&
-			in.snapshot == p.source.Snapshot && !poll.Closed(in.process.Retiring()) && !poll.Closed(in.process.Gone())
-	})
-	if at < 0 || !p.instances[at].streams.cutOff.Stop() {
-		return false
+	for in := range p.instances {
+		if in.mayReturn() && in.Snapshot == p.rules.Source().Snapshot && in.streams.cutOff.Stop() {
+			in.streams.cutOff = nil
+			p.rules.Reinstate(&in.Instance)
+			p.freeLanes(in)
+			p.node.Changed(p.function)
+			return true
+		}
 	}
-	in := p.instances[at]
-	in.retired, in.Ready, in.streams.cutOff = "", true, nil
-	p.ready++
-	p.offer(in)
-	p.freeLanes(in)
-	p.node.Changed(p.function)
-	return true
+	return false
 }
 
-func (p *Pool) claimedByStreams(state pool.State) float64 {
-	fill := 0.0
-	for _, in := range p.instances {
-		fill += in.streams.Fill() // the clients of a retired one will come back
-	}
-	return p.sizer.ClaimedByStreams(state, fill)
+func (in *instance) mayReturn() bool {
+	return in.Retired == allot.NotNeeded && in.GivesStreamsTime() && !in.stopped && in.Withdrawn == "" &&
+		!poll.Closed(in.process.Retiring()) && !poll.Closed(in.process.Gone())
 }
 
 // makeWayFor cuts a stream off if another client's would otherwise keep this one out for good.
 func (p *Pool) makeWayFor(client fair.Client) {
-	if len(p.idle) > 0 || len(p.streamLanes) == 0 {
+	if p.rules.HasIdle() || len(p.streamLanes) == 0 {
 		return
 	}
-	state := p.state()
-	for _, in := range p.instances { // most of the lanes are such a client's, so one of its streams is soon found
+	state := p.rules.State()
+	for in := range p.instances { // most of the lanes are such a client's, so one of its streams is soon found
 		s := anyOf(in.streams.inLanes)
-		if s != nil && in.Ready && p.sizer.YieldsLane(state, p.startable, p.streamLanes[s.client], p.streamLanes[client]) {
-			p.shares.Overloaded(time.Since(p.born))
+		if s != nil && in.Ready && p.rules.Sizer.YieldsLane(state, p.rules.Startable, p.streamLanes[s.client], p.streamLanes[client]) {
+			p.rules.Overloaded()
 			s.abort()
 			s.end(s.leftBehind(exchange.ErrClosed))
 			return

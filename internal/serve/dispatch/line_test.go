@@ -78,8 +78,8 @@ func TestCountsComeOutEvenAfterRequestsWereLinedUp(t *testing.T) {
 	for round := range 20 {
 		var victim runtime.Instance
 		await("a request is lined up", func() bool {
-			for _, in := range p.instances {
-				if in.busy > in.lanes {
+			for in := range p.instances {
+				if in.Busy > in.Lanes {
 					victim = in.process
 				}
 			}
@@ -103,10 +103,10 @@ func TestCountsComeOutEvenAfterRequestsWereLinedUp(t *testing.T) {
 	}
 	over.Store(true)
 	callers.Wait()
-	await("all are idle", func() bool { return p.lined == 0 && p.ready > 0 && len(p.idle) == p.ready })
+	await("all are idle", func() bool { return p.rules.Ready() > 0 && p.rules.Counts() == atRest })
 	if got := p.Status().Executed; got != mayHaveRun.Load() {
 		t.Errorf("%d are counted as run, but callers saw %d", got, mayHaveRun.Load())
 	}
 	p.Dismiss("the test")
-	await("all are gone", func() bool { return p.ready == 0 && p.node.Room.Free() == instances })
+	await("all are gone", func() bool { return p.rules.Ready() == 0 && p.node.Room.Free() == instances })
 }

@@ -19,9 +19,9 @@ type Consumer struct {
 func (p *Pool) Consumers() (all []Consumer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, in := range p.instances {
+	for in := range p.instances {
 		if in.process != nil {
-			consumer := Consumer{Info: in.Info, Budget: in.privateBytes, Kill: func(why string) { p.kill(in, why) }}
+			consumer := Consumer{Info: in.info(), Budget: in.PrivateBytes, Kill: func(why string) { p.kill(in, why) }}
 			if caller, ok := in.process.(runtime.Caller); ok {
 				consumer.Held = caller.HeldBytes()
 			}
@@ -42,8 +42,8 @@ func (p *Pool) kill(in *instance, why string) {
 
 // ending counts the ready instances that will soon be replaced for their memory, with mu held.
 func (p *Pool) ending() (count int) {
-	for _, in := range p.instances {
-		if in.Ready && p.source != nil && in.growth.Ending(time.Since(p.born), p.grown(in), p.sizer.StartTime()) {
+	for in := range p.instances {
+		if in.Ready && p.source() != nil && in.growth.Ending(time.Since(p.born), p.grown(in), p.rules.Sizer.StartTime()) {
 			count++
 		}
 	}
@@ -55,9 +55,9 @@ func (p *Pool) grown(in *instance) float64 {
 	if grower, ok := in.process.(runtime.Grower); ok {
 		return grower.Grown()
 	}
-	fn := &p.source.Function
-	if in.privateBytes <= p.source.CopyBytes+fn.DirtyBudgetBytes {
+	fn := &p.source().Function
+	if in.PrivateBytes <= p.source().CopyBytes+fn.DirtyBudgetBytes {
 		return 0
 	}
-	return float64(in.privateBytes) / (0.9 * float64(fn.MemoryLimitBytes))
+	return float64(in.PrivateBytes) / (0.9 * float64(fn.MemoryLimitBytes))
 }

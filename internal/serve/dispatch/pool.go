@@ -1,12 +1,10 @@
 // Package dispatch runs one function's instances on one node. Requests wait in
 // one queue and take whichever instance is free first; instances are forked and
-// retired as package plan/pool says, within the node's room and rights.
+// retired as package plan/instances says, within the node's room and rights.
 package dispatch
 
 import (
-	"container/list"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,10 +13,9 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
-	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -70,6 +67,25 @@ type Source struct {
 	Mode, Parent string
 }
 
+func (s *Source) describe() *instances.Source {
+	if s == nil {
+		return nil
+	}
+	return &instances.Source{
+		Snapshot: s.Snapshot.String(), Whole: s.Whole, OnDisk: s.Load != nil, Lanes: s.Function.Lanes(), Concurrency: s.Concurrency,
+		Deadline: s.Function.Deadline, Stall: s.Stall, CostlyForks: s.CostlyForks, Cold: s.Cold, StartTime: s.StartTime, Handle: s,
+	}
+}
+
+func sourceOf(described *instances.Source) *Source {
+	if described == nil {
+		return nil
+	}
+	return described.Handle.(*Source)
+}
+
+func (p *Pool) source() *Source { return sourceOf(p.rules.Source()) }
+
 // A Pool is one function's instances on this node.
 type Pool struct {
 	node     *Node
@@ -81,32 +97,9 @@ type Pool struct {
 	lives    sync.WaitGroup // one for each instance
 	meter    meter          // belongs to the caller of Measure
 
-	mu        sync.Mutex
-	sizer     pool.Sizer
-	shares    fair.Shares
-	purse     quota.Purse
-	room      allot.Share
-	source    *Source
-	canary    *Source     // the second revision of a split, if it has a share and is whole here
-	turns     pool.Turns  // between the two
-	forkedFor snapshot.ID // the image has had an instance here, so further forks are local
-	instances []*instance // each holds a right
-	idle      []*instance // those with a free lane
-	ceiling   *int
-	startable int  // in the whole site
-	stopping  bool // the node is about to exit
-	loading   bool // a call of Source.Load is under way
-	ready     int
-	starting  int
-	lined     int       // requests that wait at a busy instance
-	queue     list.List // of *waiter
-	running   []running // oldest first
-	alarmed   bool      // see setAlarm
-	firstAt   time.Time // when a pool with no instance last began one, or had it ready
-	failure   string    // of the last fork, if it failed
-	backoff   time.Duration
-	forkAt    time.Time
-	canaryAt  time.Time // a canary that fails to start holds back only itself
+	mu      sync.Mutex // guards the rest
+	rules   *instances.Pool
+	loading bool // a call of Source.Load is under way
 
 	early      chan struct{} // while the source's Stall is pool.Never; closed after
 	learnUntil time.Time     // zero unless the working set is being learnt
@@ -114,22 +107,14 @@ type Pool struct {
 
 	streamLanes map[fair.Client]int // the lanes that each client's open streams hold
 
-	expectedStart time.Duration // see expectStarts
-
-	spare       *spare    // it holds a right too
-	spareAt     time.Time // none is made before
-	runsInFleet bool
-	lastFork    time.Time
-
-	remixer  pool.Remixer
-	lastMain snapshot.ID // see noteMain
-	wasAlone bool        // canaryAlone, when it was last looked at
+	spare   *spare    // it holds a right too
+	spareAt time.Time // none is made before
 }
 
 // New returns a pool with no image and no rights.
 func New(node *Node, function string) *Pool {
-	p := &Pool{node: node, function: function, born: time.Now(), sizer: pool.Sizer{Automatic: node.Automatic}}
-	p.shares.Deadline = manifest.New(function).Deadline
+	p := &Pool{node: node, function: function, born: time.Now()}
+	p.rules = instances.New(host{p}, node.Automatic, manifest.New(function).Deadline)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -141,8 +126,8 @@ func (p *Pool) Close() { p.cancel() }
 // requests and finished its work.
 func (p *Pool) Shutdown() {
 	p.mu.Lock()
-	p.stopping = true
-	p.retireAll(nodeStops)
+	p.setEarly(false)
+	p.rules.Stop()
 	p.mu.Unlock()
 	p.lives.Wait()
 }
@@ -152,39 +137,24 @@ func (p *Pool) Abort() {
 	p.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.queue.Len() > 0 {
-		p.grant(nil)
-	}
+	p.rules.SendBack()
 }
-
-const nodeStops = "the node is stopping"
 
 // Dismiss forgets every source, and ends each instance as soon as it has
 // answered the request that it has. The pool can be given a source again.
 func (p *Pool) Dismiss(why string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.source, p.canary, p.sizer.Target, p.sizer.Keep = nil, nil, 0, 0
-	p.retireAll(why)
-}
-
-func (p *Pool) retireAll(why string) {
-	defer p.tendSpare()
 	p.setEarly(false)
-	p.setAllotment(allot.Allotment{})
-	for _, in := range p.instances {
-		if in.Ready {
-			p.retire(in, why)
-		}
-	}
+	p.rules.Dismiss(why)
 }
 
 // SetTarget takes the planner's wish.
 func (p *Pool) SetTarget(instances int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sizer.Target = instances
-	p.reconcile()
+	p.rules.Sizer.Target = instances
+	p.rules.Reconcile()
 }
 
 // SetKeep says how many ready instances must stay, whatever the target. It takes
@@ -192,7 +162,15 @@ func (p *Pool) SetTarget(instances int) {
 func (p *Pool) SetKeep(instances int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sizer.Keep = instances
+	p.rules.Sizer.Keep = instances
+}
+
+// SetCanary gives percent of the requests to a second revision, whose image
+// must be whole; nil ends that. It takes effect with the next SetSource.
+func (p *Pool) SetCanary(source *Source, percent int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rules.SetCanary(source.describe(), percent)
 }
 
 // SetSource says what the node has of the newest snapshot; nil is nothing that
@@ -201,44 +179,11 @@ func (p *Pool) SetKeep(instances int) {
 func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	old := p.source
-	stillRuns := old != nil && old.Snapshot != newest && old.Whole && p.ready > 0
-	if !stillRuns || source != nil && source.Whole {
-		p.source = source
-	}
-	p.expectStarts()
-	if p.source == nil {
-		p.forkedFor = snapshot.ID{}
-	} else {
-		p.sizer.Stall, p.shares.Deadline = p.source.Stall, p.source.Function.Deadline
-		p.sizer.CostlyForks, p.sizer.Deadline = p.source.CostlyForks || p.source.Cold, p.source.Function.Deadline
-	}
-	p.setEarly(p.source != nil && p.source.Stall >= pool.Never && !p.stopping)
+	p.rules.SetSource(newest.String(), source.describe())
+	source = p.source()
+	p.setEarly(source != nil && source.Stall >= pool.Never && !p.rules.Stopping())
 	p.makeRoomToTrace()
-	p.reconcile()
-}
-
-// expectStarts has the sizer go by the deploy's measurement until it has its own, whenever
-// that changes or clones take the place of replicas.
-func (p *Pool) expectStarts() {
-	if p.source == nil {
-		return
-	}
-	var expected time.Duration
-	if p.source.Cold {
-		expected = p.source.StartTime
-	}
-	if expected != p.expectedStart {
-		p.expectedStart = expected
-		p.sizer.ExpectStarts(expected)
-	}
-}
-
-// ForksFrom reports whether the snapshot is the pool's source, which may outlast its time as the newest.
-func (p *Pool) ForksFrom(id snapshot.ID) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.source != nil && p.source.Snapshot == id
+	p.rules.Reconcile()
 }
 
 func (p *Pool) setEarly(early bool) {
@@ -252,20 +197,9 @@ func (p *Pool) setEarly(early bool) {
 
 // Status is a pool's state at one moment.
 type Status struct {
-	Serving, Slow        bool
-	Ready, Live, Queued  int
-	Outgoing             int // of Ready, those that are being replaced
-	Ending               int // as in plan.Local
-	Spares               int // beside Live
-	Rights, Limit        int
-	Leaving              int // the rights that a gift has set aside
-	Capacity             int
-	Speed                float64
-	Usage                pool.Usage
-	Service, StartTime   time.Duration
-	NextReady            time.Duration // these four are as in plan.Local
-	Claimed, Open        float64
-	Free                 int
+	plan.Local           // the pool's part of what its node reports to the planner
+	Queued               int
+	Spares               int    // beside Live
 	Failure              string // set while forks are held back for it
 	LastFailure          string // set until a fork succeeds
 	Executed             uint64
@@ -276,124 +210,22 @@ type Status struct {
 func (p *Pool) Status() Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := Status{
-		Serving: p.source != nil, Slow: p.source != nil && !p.source.Whole,
-		Ready: p.ready, Outgoing: p.remixer.Outgoing(), Live: len(p.instances), Queued: p.queue.Len() + p.lined,
-		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
-		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
-		Executed: p.executed.Load(), LastFailure: p.failure, Ending: p.ending(), Usage: p.sizer.Usage(),
+	s := Status{Local: p.rules.Describe(), Queued: p.rules.Queued(), Executed: p.executed.Load()}
+	s.Ending, s.Spares = p.ending(), p.processes()-s.Live
+	why, holdsBack := p.rules.Failure()
+	s.LastFailure = why
+	if holdsBack {
+		s.Failure = why
 	}
-	s.Spares = p.processes() - s.Live
-	p.describeOpen(&s)
-	if time.Now().Before(p.forkAt) {
-		s.Failure = p.failure
-	}
-	for _, in := range p.instances {
-		s.PrivateMemoryCeiling += in.privateBytes
+	for in := range p.instances {
+		s.PrivateMemoryCeiling += in.PrivateBytes
 	}
 	return s
-}
-
-// Local is the pool's part of what its node reports to the planner.
-func (s Status) Local() plan.Local {
-	return plan.Local{
-		Serving: s.Serving, Slow: s.Slow, Speed: s.Speed, Ready: s.Ready, Outgoing: s.Outgoing, Live: s.Live,
-		Rights: s.Rights, Leaving: s.Leaving, Limit: s.Limit, Capacity: s.Capacity, Service: s.Service,
-		StartTime: s.StartTime, NextReady: s.NextReady, Claimed: s.Claimed, Open: s.Open, Free: s.Free, Ending: s.Ending, Usage: s.Usage,
-	}
 }
 
 // SetCeiling limits the instances beyond what room does; nil is no limit.
 func (p *Pool) SetCeiling(instances *int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.ceiling = instances
-}
-
-// allowed is the most instances that rights, room and the ceiling permit.
-func (p *Pool) allowed() int {
-	if p.stopping {
-		return 0
-	}
-	if time.Now().Before(p.forkAt) {
-		return min(p.purse.Usable(), p.room.Limit(len(p.instances)))
-	}
-	room := p.mostRoom()
-	if p.ceiling != nil {
-		room = min(room, *p.ceiling)
-	}
-	return min(p.purse.Usable(), room)
-}
-
-func (p *Pool) state() pool.State {
-	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len() + p.lined, Allowed: p.allowed()}
-	s.Lanes = p.lanes()
-	s.Long = p.shares.Long() / s.Lanes
-	s.Mixed = p.sizer.Keep > 0 && p.mixed()
-	if p.source != nil {
-		s.Limit = s.Allowed
-	}
-	if first := p.queue.Front(); first != nil {
-		s.Oldest = min(time.Since(first.Value.(*waiter).since), time.Since(p.firstAt))
-	}
-	if p.split() && p.nextIdle() < 0 {
-		s.Idle = 0
-	}
-	if p.sizer.QueuesInside(s) && len(p.running) > 0 {
-		old, _ := p.olderThan(p.sizer.Deadline)
-		s.Recent, s.Unanswered = len(p.running)-old, time.Since(p.running[0].since)
-	}
-	if s.Idle == 0 {
-		s.Overdue, s.Longest = p.olderThan(p.sizer.OverdueAfter())
-		s.StartingFor = p.startingFor()
-	}
-	return s
-}
-
-// reconcile forks or retires towards the wanted count. It runs, with mu held,
-// after everything that could change that count.
-func (p *Pool) reconcile() {
-	defer p.tendSpare()
-	want := p.sizer.Want(time.Since(p.born), p.state())
-	defer p.hurryStreams(want)
-	p.setAlarm()
-	if p.mixed() {
-		p.reconcileMix(want)
-		return
-	}
-	p.remixer = pool.Remixer{}
-	p.noteMain()
-	for p.ready > want && len(p.idle) > 0 {
-		p.retire(slices.MinFunc(p.idle, byStreams), p.room.WhyEnd(p.ready))
-	}
-	if p.source == nil || p.ctx.Err() != nil {
-		return
-	}
-	if want > p.ready+p.starting && p.recall() { // which has gone on from here
-		return
-	}
-	if want > p.ready+p.starting && p.source.Load != nil {
-		p.load()
-		return
-	}
-	for p.ready+p.starting < want && len(p.instances) < p.allowed() && p.takeRoom() {
-		p.fork(*p.source)
-	}
-}
-
-// load has the source brought into memory. The depot has a lock of its own and may free
-// images meanwhile, so it is called outside the pool's, which every request takes.
-func (p *Pool) load() {
-	if p.loading {
-		return
-	}
-	p.loading = true
-	go func(load func() error) {
-		err := load()
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.loading = false; err != nil {
-			p.fail(err)
-		}
-	}(p.source.Load)
+	p.rules.Ceiling = instances
 }

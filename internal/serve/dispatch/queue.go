@@ -1,16 +1,15 @@
 package dispatch
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/calls"
@@ -18,9 +17,6 @@ import (
 	"github.com/forktree/forktree/internal/sys/panics"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
-
-// maxQueue bounds the queue whatever the estimates say.
-const maxQueue = 4096
 
 // Exchange fails with one of these, or with one of package runtime's errors. After
 // these the function has not seen the request.
@@ -35,11 +31,11 @@ var (
 var errPanicked = errors.New("the node failed on a request")
 
 type waiter struct {
-	since   time.Time
-	rank    chain.Rank
+	instances.Waiter
 	granted chan *instance // nil means ErrRecheck
-	place   *list.Element  // nil once it has left the queue
 }
+
+func (w *waiter) Grant(in *instances.Instance) { w.granted <- instanceOf(in) }
 
 // An Answer is an exchange.Answer, and who gave it.
 type Answer struct {
@@ -53,21 +49,14 @@ type Answer struct {
 func (p *Pool) Outlook() (wait, service time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.outlook(p.state())
+	return p.rules.Outlook()
 }
 
 // Doubt is pool.Sizer.Doubt.
 func (p *Pool) Doubt() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sizer.Doubt(p.state())
-}
-
-func (p *Pool) outlook(state pool.State) (wait, service time.Duration) {
-	if wait = p.sizer.Wait(state); p.canaryAlone() {
-		wait = pool.Never
-	}
-	return wait, p.sizer.Duration()
+	return p.rules.Sizer.Doubt(p.rules.State())
 }
 
 // Run is Exchange for a request that is whole, and is run once at most.
@@ -136,12 +125,11 @@ func (p *Pool) Exchange(
 // settle ends a visit that was no open stream, with mu held.
 func (p *Pool) settle(v *visit, took time.Duration, err error) {
 	defer p.releaseWhenOver(v.on, err) // also after a panic, or the instance would count as busy for ever
-	behind := p.stopRunning(v.joined)
-	p.shares.Leave(time.Since(p.born), v.joined, took)
-	p.judge(v.on, err)
 	if err == nil {
-		p.learnFrom(v, took, behind)
+		p.learnFrom(v, took)
 	}
+	p.rules.Finish(v.joined, took)
+	p.judge(v.on, err)
 }
 
 // judge retires an instance if a request's error speaks against it, with mu held.
@@ -155,19 +143,9 @@ func (p *Pool) judge(in *instance, err error) {
 }
 
 // learnFrom tells the sizer how long a request took to be answered, with mu held.
-func (p *Pool) learnFrom(v *visit, took time.Duration, behind int) {
-	in := v.on
-	ended := pool.Ended{Took: took, Behind: behind, Lanes: in.lanes, Busy: in.busy, Concurrency: in.concurrency}
-	share := p.sizer.Share(time.Since(p.born), ended)
-	if v.joined.Long {
-		p.sizer.ServedLong(share)
-	} else {
-		p.sizer.Served(share, v.wholeImage)
-	}
-	if !v.joined.Long && in.lanes > 1 {
-		p.sizer.Ran(took)
-	}
-	in.unseen++
+func (p *Pool) learnFrom(v *visit, took time.Duration) {
+	p.rules.Answered(v.joined, took, v.wholeImage)
+	v.on.unseen++
 }
 
 func (in *instance) invoke(ctx context.Context, dst []byte, r exchange.Request) (answer exchange.Answer, took time.Duration, err error) {
@@ -207,7 +185,7 @@ func (p *Pool) releaseWhenOver(in *instance, err error) {
 // releaseAfter keeps a lane busy while its handler is overdue, so that no request waits for it while another is free. mu is held.
 func (p *Pool) releaseAfter(in *instance, over <-chan struct{}) {
 	in.overdue++
-	in.stopIfDone()
+	in.StopIfDone()
 	go func() {
 		<-over
 		p.mu.Lock()
@@ -224,37 +202,42 @@ func (p *Pool) releaseAfter(in *instance, over <-chan struct{}) {
 func (p *Pool) Parked() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.queue.Len() > 0 && p.state().Parked()
+	return p.rules.Parked()
 }
 
 // Recheck sends parked requests back to be routed again.
 func (p *Pool) Recheck() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.state().Parked() {
-		for p.queue.Len() > 0 {
-			p.grant(nil)
-		}
-	}
+	p.rules.Recheck()
+}
+
+// Reroute is instances.Pool.Reroute.
+func (p *Pool) Reroute(most int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rules.Reroute(most)
 }
 
 // enqueue returns a free instance, or else a place in the queue, or neither if that is full.
 func (p *Pool) enqueue(rank chain.Rank) (*instance, *waiter) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if in := p.takeIdle(); in != nil || !p.makeRoom(rank) {
-		return in, nil
+	if in := p.rules.TakeIdle(); in != nil {
+		return instanceOf(in), nil
 	}
-	w := &waiter{since: time.Now(), rank: rank, granted: make(chan *instance, 1)}
-	p.insert(w)
+	w := &waiter{granted: make(chan *instance, 1)}
+	w.Request, w.Rank = w, rank
 	waits := false
 	defer func() { // after a panic nobody would be there to take an instance
-		if !waits && w.place != nil {
-			p.queue.Remove(w.place)
+		if !waits {
+			p.rules.Dequeue(&w.Waiter)
 		}
 	}()
-	p.reconcile()
-	waits = true
+	waits = p.rules.Enqueue(&w.Waiter)
+	if !waits {
+		return nil, nil
+	}
 	return nil, w
 }
 
@@ -297,51 +280,10 @@ func (p *Pool) acquire(ctx context.Context, startBy time.Time) (*instance, error
 func (p *Pool) leave(w *waiter) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if w.place == nil {
-		return false
-	}
-	p.queue.Remove(w.place)
-	return true
-}
-
-func (p *Pool) grant(in *instance) {
-	w := p.queue.Remove(p.queue.Front()).(*waiter)
-	w.place = nil
-	w.granted <- in
+	return p.rules.Dequeue(&w.Waiter)
 }
 
 // release ends one of an instance's requests, with mu held.
 func (p *Pool) release(in *instance) {
-	if in.busy--; in.busy == in.lanes {
-		p.lined--
-	}
-	p.offer(in)
-}
-
-// offer finds work for an instance's free lanes, with mu held.
-func (p *Pool) offer(in *instance) {
-	if in.retired == "" {
-		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split(); in.busy++ {
-			p.grant(in)
-		}
-		if in.busy == in.lanes && p.mayLineUp(in) {
-			in.busy, p.lined = in.busy+1, p.lined+1
-			p.grant(in)
-		}
-		if in.busy >= in.lanes {
-			return
-		}
-		if !slices.Contains(p.idle, in) {
-			p.idle = append(p.idle, in)
-		}
-	}
-	in.stopIfDone()
-	p.reconcile()
-}
-
-// mayLineUp says whether a busy instance is to be given its next request now.
-func (p *Pool) mayLineUp(in *instance) bool {
-	_, able := in.process.(runtime.Pipeliner)
-	return able && !in.slow && in.overdue == 0 && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
-		p.mayKeepAll() && !p.mixed()
+	p.rules.Release(&in.Instance)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -34,7 +35,7 @@ func TestTimeSpentWithNoInstanceIsNotQuotedAsAWait(t *testing.T) {
 			t.Errorf("as the first instance starts, the wait is %v", got)
 		}
 		time.Sleep(long)
-		p.admit(p.instances[0], time.Millisecond, true)
+		p.admit(instanceOf(p.rules.All()[0]), time.Millisecond, true)
 		if got := wait(); got > short {
 			t.Errorf("once it is ready, the wait is %v", got)
 		}
@@ -44,3 +45,6 @@ func TestTimeSpentWithNoInstanceIsNotQuotedAsAWait(t *testing.T) {
 		}
 	})
 }
+
+// atRest is what a pool counts while no request is open.
+var atRest instances.Counts

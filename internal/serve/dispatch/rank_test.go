@@ -39,14 +39,14 @@ func TestCallsAreServedAndQuotedAheadOfNewWork(t *testing.T) {
 				served <- name
 				p.mu.Lock()
 				defer p.mu.Unlock()
-				if p.queue.Len() > 0 { // it has no process, and so cannot be left to fall idle
+				if p.rules.Waiting() > 0 { // it has no process, and so cannot be left to fall idle
 					p.release(in)
 				}
 			}()
 			synctest.Wait()
 		}
 		ask(t.Context(), "running")
-		p.admit(p.instances[0], time.Millisecond, true)
+		p.admit(instanceOf(p.rules.All()[0]), time.Millisecond, true)
 		ask(from(-1, 1), "report")
 		ask(t.Context(), "client")
 		ask(from(0, 1), "first call")

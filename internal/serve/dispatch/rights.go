@@ -9,8 +9,8 @@ import "github.com/forktree/forktree/internal/plan/quota"
 func (p *Pool) SetRights(parcels []quota.Parcel) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.purse.Sync(parcels)
-	p.reconcile()
+	p.rules.Purse.Sync(parcels)
+	p.rules.Reconcile()
 }
 
 // BeginGift sets rights aside: unused ones, or with recall any that no held
@@ -18,26 +18,20 @@ func (p *Pool) SetRights(parcels []quota.Parcel) {
 func (p *Pool) BeginGift(to map[string]int, recall bool) (quota.Gift, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	kept := max(len(p.instances), p.sizer.Target)
-	if recall {
-		kept = p.sizer.Kept(p.state())
-	}
-	gift, ok := p.purse.Give(to, kept)
-	p.reconcile()
-	return gift, ok
+	return p.rules.BeginGift(to, recall)
 }
 
 // Covered reports whether every live process has a right that is not set aside.
 func (p *Pool) Covered() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.processes() <= p.purse.Usable()
+	return p.processes() <= p.rules.Purse.Usable()
 }
 
 // EndGift follows a SetRights that shows the gift's final outcome.
 func (p *Pool) EndGift() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.purse.Settle()
-	p.reconcile()
+	p.rules.Purse.Settle()
+	p.rules.Reconcile()
 }

@@ -28,7 +28,7 @@ func (r *Room) change(share *allot.Share, next allot.Share) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := r.state.Load()
-	if next.Instances-share.Instances > state.For(*share) {
+	if !state.Grants(*share, next) {
 		return false
 	}
 	r.state.Store(new(state.After(*share, next)))
@@ -40,23 +40,5 @@ func (r *Room) change(share *allot.Share, next allot.Share) bool {
 func (p *Pool) SetAllotment(a allot.Allotment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.setAllotment(a)
+	p.rules.SetAllotment(a)
 }
-
-// The rest need mu.
-
-func (p *Pool) setAllotment(a allot.Allotment) {
-	if a != p.room.Allotment {
-		p.node.Room.change(&p.room, allot.Share{Allotment: a, Instances: p.room.Instances})
-	}
-}
-
-func (p *Pool) takeRoom() bool { return p.node.Room.change(&p.room, p.room.Plus(1)) }
-func (p *Pool) giveRoomBack()  { p.node.Room.change(&p.room, p.room.Plus(-1)) }
-
-// mostRoom is the instances that the pool may have, as far as room goes.
-func (p *Pool) mostRoom() int { return p.node.Room.state.Load().Most(p.room) }
-
-// mayKeepAll is false while the pool has more ready instances than rights or its allotment
-// allow. None is then given a queued request, so the first to fall idle is the one that ends.
-func (p *Pool) mayKeepAll() bool { return p.ready <= p.room.Limit(p.purse.Usable()) }

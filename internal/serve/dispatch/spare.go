@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/image"
-	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -34,7 +34,7 @@ var errSpareDropped = errors.New("the spare is not wanted any more")
 func (p *Pool) SetRunsInFleet(runs bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.runsInFleet = runs
+	p.rules.RunsInFleet = runs
 }
 
 // tendSpare makes a spare or gives it up, with mu held.
@@ -42,18 +42,12 @@ func (p *Pool) tendSpare() {
 	if !p.node.Spares {
 		return
 	}
-	switch wanted := p.wantsSpare(); {
-	case p.spare != nil && (!wanted || !p.spare.follows(p.source) || p.node.FreeMemory.Load() < p.node.spares.bytes()):
+	switch wanted := p.rules.WantsSpare(); {
+	case p.spare != nil && (!wanted || !p.spare.follows(p.source()) || p.node.FreeMemory.Load() < p.node.spares.bytes()):
 		p.spare.cancel(errSpareDropped)
 	case p.spare == nil && wanted && time.Now().After(p.spareAt):
 		p.makeSpare()
 	}
-}
-
-func (p *Pool) wantsSpare() bool {
-	s := p.source
-	return s != nil && s.CostlyForks && s.Whole && !s.Cold && p.node.Automatic && p.canary == nil && p.ctx.Err() == nil &&
-		pool.KeepsSpare(p.ready, p.starting, p.runsInFleet, time.Since(p.lastFork)) && len(p.instances) < p.allowed()
 }
 
 // follows reports whether the spare is what a fork from that source would be.
@@ -65,16 +59,16 @@ func (s *spare) follows(source *Source) bool {
 }
 
 func (p *Pool) makeSpare() {
-	s := &spare{instance: p.newInstance(*p.source), source: p.source, woken: make(chan struct{}), gone: make(chan struct{})}
+	s := &spare{instance: p.newInstance(*p.source()), source: p.source(), woken: make(chan struct{}), gone: make(chan struct{})}
 	s.ctx, s.cancel = context.WithCancelCause(p.ctx)
 	if !p.node.spares.add(s, p.node.Room, p.node.FreeMemory.Load()) {
 		s.cancel(nil)
-		p.spareAt = time.Now().Add(minBackoff)
+		p.spareAt = time.Now().Add(instances.MinBackoff)
 		return
 	}
 	p.spare, s.ahead, s.madeAt = s, s, time.Now()
-	s.limit = time.AfterFunc(startLimit, func() { s.cancel(context.DeadlineExceeded) })
-	fn := p.source.Function
+	s.limit = time.AfterFunc(instances.StartLimit, func() { s.cancel(context.DeadlineExceeded) })
+	fn := p.source().Function
 	p.lives.Go(func() {
 		defer s.cancel(nil)
 		p.live(s.instance, fn, false)
@@ -109,7 +103,7 @@ func (s *spare) await(gone <-chan struct{}) error {
 	s.limit.Stop()
 	select {
 	case <-s.woken:
-		s.limit.Reset(startLimit)
+		s.limit.Reset(instances.StartLimit)
 		return nil
 	case <-gone:
 		return errors.New("it died while it was frozen")
@@ -133,7 +127,7 @@ func (p *Pool) wakeSpare(source Source) *instance {
 // which has just been added. That must not start until they are gone. It needs mu.
 func (p *Pool) displaceSpares() []*spare {
 	displaced := p.node.spares.dropBeyond(p.node.Room)
-	if p.spare != nil && p.processes() > p.purse.Usable() {
+	if p.spare != nil && p.processes() > p.rules.Purse.Usable() {
 		p.spare.cancel(errSpareDropped)
 		displaced = append(displaced, p.spare)
 	}
@@ -143,16 +137,16 @@ func (p *Pool) displaceSpares() []*spare {
 // processes counts all that need a right, with mu held.
 func (p *Pool) processes() int {
 	if p.spare != nil {
-		return len(p.instances) + 1
+		return len(p.rules.All()) + 1
 	}
-	return len(p.instances)
+	return len(p.rules.All())
 }
 
 // endSpare is end for one that was never woken.
 func (p *Pool) endSpare() {
 	s := p.spare
 	if context.Cause(s.ctx) != errSpareDropped {
-		p.spareAt = time.Now().Add(maxBackoff)
+		p.spareAt = time.Now().Add(instances.MaxBackoff)
 	}
 	p.spare = nil
 	p.node.spares.remove(s)
@@ -177,10 +171,10 @@ func (set *spareSet) bytes() int64 {
 func (set *spareSet) add(s *spare, room *Room, freeBytes int64) bool {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	if len(set.all) >= room.Free() || set.reserved+s.privateBytes > freeBytes {
+	if len(set.all) >= room.Free() || set.reserved+s.PrivateBytes > freeBytes {
 		return false
 	}
-	set.all, set.reserved = append(set.all, s), set.reserved+s.privateBytes
+	set.all, set.reserved = append(set.all, s), set.reserved+s.PrivateBytes
 	return true
 }
 
@@ -202,7 +196,7 @@ func (set *spareSet) remove(s *spare) {
 }
 
 func (set *spareSet) removeLocked(s *spare) {
-	set.all, set.reserved = slices.DeleteFunc(set.all, func(other *spare) bool { return other == s }), set.reserved-s.privateBytes
+	set.all, set.reserved = slices.DeleteFunc(set.all, func(other *spare) bool { return other == s }), set.reserved-s.PrivateBytes
 }
 
 // dropBeyond gives up the spares for which no room is free, and returns them.

@@ -226,8 +226,8 @@ func TestSpareOfAnExpiredSnapshotIsNotWoken(t *testing.T) {
 		p.SetTarget(2)
 		time.Sleep(time.Second)
 		expectCounts(t, "past max_age", p, 2, 0)
-		if in := p.instances[1]; in.Mode != event.ModeCold || in.process.(frozenProcess).spec.Hold != nil {
-			t.Errorf("the new instance is %+v", in.Info)
+		if in := instanceOf(p.rules.All()[1]); in.Mode != event.ModeCold || in.process.(frozenProcess).spec.Hold != nil {
+			t.Errorf("the new instance is %+v", in.info())
 		}
 	})
 }
@@ -263,7 +263,7 @@ func TestSparesStayWithinRightsAndRoomAndRunTheirOwnRevision(t *testing.T) {
 				}
 				synctest.Wait()
 				p.mu.Lock()
-				for _, in := range p.instances {
+				for in := range p.instances {
 					if process, started := in.process.(frozenProcess); started && process.spec.Function.Port != int(in.snapshot[0]) {
 						t.Errorf("an instance of snapshot %d runs %d", in.snapshot[0], process.spec.Function.Port)
 					}

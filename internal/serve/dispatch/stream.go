@@ -123,7 +123,7 @@ func (s *stream) leftBehind(err error) error {
 		return &runtime.Overdue{Over: handled.Over()}
 	}
 	prober, ok := in.process.(runtime.Prober)
-	if !ok || !in.streams.OccupyWorkers() {
+	if !ok || !in.Streams.OccupyWorkers() {
 		return err
 	}
 	over := make(chan struct{})

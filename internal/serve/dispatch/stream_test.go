@@ -106,8 +106,8 @@ func inHall(t *testing.T, h hall, lanes, rights int, test func(*testing.T, *hall
 		h.pool.Shutdown()
 		time.Sleep(time.Minute)
 		h.pool.Close()
-		if p := h.pool; len(p.running)+len(p.streamLanes)+p.lined+p.shares.Long() != 0 {
-			t.Errorf("the pool still counts %v, %v, %d and %d", p.running, p.streamLanes, p.lined, p.shares.Long())
+		if p := h.pool; len(p.streamLanes) != 0 || p.rules.Counts() != atRest {
+			t.Errorf("the pool still counts %v and %+v", p.streamLanes, p.rules.Counts())
 		}
 	})
 }

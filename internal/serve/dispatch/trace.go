@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/runtime"
 )
@@ -35,8 +36,8 @@ const (
 // They do even if the set is known, as it may be about to change. Servers it slows much, so they
 // wait for a child where images are copied ahead.
 func (p *Pool) wantsTrace(source Source) bool {
-	early := source.Stored && p.ready > 0 && p.queue.Len() > 0 && (!source.CostlyForks || !p.node.Spares)
-	return source.Whole && p.source != nil && source.Snapshot == p.source.Snapshot &&
+	early := source.Stored && p.rules.Ready() > 0 && p.rules.Waiting() > 0 && (!source.CostlyForks || !p.node.Spares)
+	return source.Whole && p.source() != nil && source.Snapshot == p.source().Snapshot &&
 		(source.Feeding && !source.Measured || early)
 }
 
@@ -54,20 +55,21 @@ func (p *Pool) beginTrace(in *instance, source Source) bool {
 }
 
 func (p *Pool) traced() []*instance {
-	return slices.DeleteFunc(slices.Clone(p.instances), func(in *instance) bool { return !in.traced })
+	return slices.DeleteFunc(slices.Collect(p.instances), func(in *instance) bool { return !in.traced })
 }
 
 // makeRoomToTrace retires an instance of an overloaded pool that would otherwise
 // fork none, with mu held.
 func (p *Pool) makeRoomToTrace() {
-	if p.source == nil || !p.source.Feeding || p.source.Measured || !p.wantsTrace(*p.source) || len(p.traced()) > 0 || p.mixed() {
+	source := p.source()
+	if source == nil || !source.Feeding || source.Measured || !p.wantsTrace(*source) || len(p.traced()) > 0 || p.rules.Mixed() {
 		return
 	}
-	full := p.ready >= replaceAmong && p.ready == p.allowed() && p.queue.Len() >= p.ready
-	if full && !p.source.CostlyForks && p.sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
+	full := p.rules.Ready() >= replaceAmong && p.rules.Ready() == p.rules.Allowed() && p.rules.Waiting() >= p.rules.Ready()
+	if full && !source.CostlyForks && p.rules.Sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
 		p.replacedAt = time.Now()
-		oldest := slices.IndexFunc(p.instances, func(in *instance) bool { return in.Ready })
-		p.retire(p.instances[oldest], "a new clone is to show what requests read now")
+		oldest := slices.IndexFunc(p.rules.All(), func(in *instances.Instance) bool { return in.Ready })
+		p.rules.Retire(p.rules.All()[oldest], "a new clone is to show what requests read now")
 	}
 }
 
@@ -118,7 +120,7 @@ func (p *Pool) goesOnLearning() bool {
 		return true
 	}
 	p.learnUntil = time.Time{}
-	for _, in := range p.instances {
+	for in := range p.instances {
 		in.traced = in.traced && !in.Ready
 	}
 	return false
@@ -135,7 +137,7 @@ func (p *Pool) nextTraced(id snapshot.ID) (tracer runtime.Tracer, requests int) 
 			next, tracer, requests = in, t, in.unseen
 		}
 	}
-	if next == nil || p.source == nil || !p.source.Feeding {
+	if next == nil || p.source() == nil || !p.source().Feeding {
 		return nil, 0
 	}
 	next.unseen = 0

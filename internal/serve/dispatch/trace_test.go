@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/image/imagetest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
@@ -84,7 +85,7 @@ func TestAChildWithTheLearntSetHardlyFaults(t *testing.T) {
 					t.Errorf("the set does not close: %+v", reads)
 				}
 				parent.mu.Lock()
-				parent.sizer = pool.Sizer{Target: replaceAmong} // however slowly this machine forks
+				parent.rules.Sizer = pool.Sizer{Target: replaceAmong} // however slowly this machine forks
 				parent.mu.Unlock()
 				parent.SetSource(source.Snapshot, &source)
 				buyInShow(t, parent, 7, 331*buyer+n)
@@ -135,7 +136,7 @@ func TestACloneThatStartedAheadIsReadyOnlyOnceItsPagesAreHere(t *testing.T) {
 	source.Stall = time.Millisecond
 	p.SetSource(source.Snapshot, &source)
 	arriving.FeedFaults()
-	if _, err := p.Run(t.Context(), 0, nil, fn.SampleRequest(), time.Now().Add(startLimit/2)); err != nil {
+	if _, err := p.Run(t.Context(), 0, nil, fn.SampleRequest(), time.Now().Add(instances.StartLimit/2)); err != nil {
 		t.Error(err)
 	}
 }

@@ -21,14 +21,14 @@ type clock struct {
 func (p *Pool) SetAllowance(a pool.Allowance) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sizer.Allowance = a
+	p.rules.Sizer.Allowance = a
 }
 
 // underLoad says that the site's instances have requests.
 func (p *Pool) underLoad() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sizer.Allowance.Cores > 0
+	return p.rules.Sizer.Allowance.Cores > 0
 }
 
 // Measure tells the sizer what the instances have computed since the last call. newClock returns a clock
@@ -52,14 +52,13 @@ func (p *Pool) Measure(newClock func(pid int) func() time.Duration) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	held, _ := p.olderThan(p.sizer.HeldAfter())
-	p.sizer.Computed(p.meter.at.Sub(before.at), used, p.state(), held)
+	p.rules.Computed(p.meter.at.Sub(before.at), used)
 }
 
 func (p *Pool) readyInstances() (ready []*instance) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, in := range p.instances {
+	for in := range p.instances {
 		if in.Ready {
 			ready = append(ready, in)
 		}

@@ -139,7 +139,7 @@ func TestRequestsMayArriveAByteAtATime(t *testing.T) {
 func TestAChoiceToForwardCountsBeforeTheNextIsMade(t *testing.T) {
 	f, due := newShop(t, true, Options{}).front, time.Now().Add(time.Second)
 	for range 100_000 {
-		if choice, _ := f.choose(t.Context(), 0, route.Client, due, false); choice.Verdict != route.Forward {
+		if choice, _ := f.choose(t.Context(), 0, &route.Attempts{}, due); choice.Verdict != route.Forward {
 			return
 		}
 	}

@@ -16,9 +16,6 @@ import (
 const clientKeyHeader = calls.ClientKeyHeader
 
 const (
-	// A client that is refused for its own excess hears so once in refusalInterval, and
-	// within longestPause. A bot that asks again at once thus costs little CPU.
-	refusalInterval, longestPause = 10 * time.Millisecond, time.Second
 	// What a gateway answers by itself, such as a health check, passes no admission. A client gets one such
 	// answer in ownInterval, beyond ownBurst's worth. None waits longer than ownPause, since a balancer's
 	// checks may share their address with a flood.
@@ -107,6 +104,6 @@ func (f *Function) pause(ctx context.Context, client fair.Client) time.Duration 
 func (f *Function) reserveRefusal(client fair.Client) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	wait, _ := f.refusals.Reserve(f.gateway.now(), client, refusalInterval, longestPause)
+	wait, _ := f.refusals.Reserve(f.gateway.now(), client, fair.RefusalInterval, fair.LongestPause)
 	return wait
 }

@@ -43,7 +43,7 @@ func TestSiteWithRoomStartsNoReplicaInAnother(t *testing.T) {
 	onEach(t, map[string]layout{"replicas": twoSites["replicas"]}, func(t *testing.T, p *plannedFleet) {
 		p.stream(20, 3*time.Second, 50*ms, 500, 1)
 		p.stream(100, 10*time.Second, 50*ms, 500, 1)
-		if away := p.functions[1].pool.Status().Local().Live; away > 0 {
+		if away := p.functions[1].pool.Status().Local.Live; away > 0 {
 			t.Errorf("the other site runs %d instances", away)
 		}
 		p.take()

@@ -5,14 +5,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/route"
 )
-
-// hasSpare is route.Router.HasSpare.
-func (f *Function) hasSpare() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.router.HasSpare()
-}
 
 func (f *Function) seesFreeLanes() bool {
 	f.mu.Lock()
@@ -20,12 +14,11 @@ func (f *Function) seesFreeLanes() bool {
 	return f.router.Free() > 0
 }
 
-// expectsInstanceBy reports whether the site can have another instance by then, or another site has room.
-func (f *Function) expectsInstanceBy(due time.Time) bool {
+// paused is route.Router.Paused.
+func (f *Function) paused(attempts *route.Attempts, pause time.Duration, due time.Time) (again bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	next := f.router.NextInstance()
-	return next > 0 && next < time.Until(due) || f.router.SpareBeyond()
+	return f.router.Paused(attempts, pause, time.Until(due))
 }
 
 // retryAfter tells a client that was refused for overload when a lane is expected: one of

@@ -14,72 +14,41 @@ import (
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
-// place finds the request an instance. It tries again only when it is certain
-// that the function has not seen the request, or the request is repeatable, and
-// never once ctx has ended, which says that the client has hung up.
-//
-// Only an idempotent revision runs a repeatable request, and the node that has the instance
-// sees to that. What this node believes of the function is only a guess at what will be accepted.
+// place finds the request an instance, trying again as route.Attempts allows, but never once
+// ctx has ended, which says that the client has hung up.
 func (f *Function) place(
 	ctx context.Context, dst []byte, request exchange.Request, origin route.Origin, due time.Time, repeatable bool,
 ) (dispatch.Answer, *problem) {
 	worst, client := overloaded, clientOf(request.Head)
-	// A rerouted request had a place in this node's queue. It goes to a free lane if it can, or else gets that place back.
-	rerouted := false
-	for tries := 0; tries < route.MaxForwards && !f.gateway.givenUp.Load(); tries++ {
+	attempts := route.Attempts{Origin: origin, Repeatable: repeatable}
+	for attempts.Begin() && !f.gateway.givenUp.Load() {
 		var answer dispatch.Answer
 		var trouble *problem
-		switch choice, admitted := f.choose(ctx, client, origin, due, rerouted); {
+		switch choice, admitted := f.choose(ctx, client, &attempts, due); {
 		case choice.Verdict == route.Forward:
-			reply := f.forward(ctx, choice, request, due, repeatable)
-			narrowed := reply.problem == overloaded && !route.OutOfTime(time.Until(due), f.spec.Load().Deadline, reply.wait)
-			if narrowed && (route.Misrouted(origin, reply.wait) || origin == route.Client && f.hasSpare()) {
-				tries--
-			}
+			reply := f.forward(ctx, choice, request, due, &attempts)
 			answer, trouble = reply.answer, reply.problem
 		case !admitted:
 			trouble = overShare
-		case choice.Verdict == route.Refuse && !(rerouted && origin == route.Client):
+		case choice.Verdict == route.Refuse:
 			return answer, worst
 		default:
-			_, service := f.pool.Outlook()
 			var err error
-			answer, err = f.pool.Exchange(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)), repeatable)
+			answer, err = f.runHere(ctx, client, dst, request, due, &attempts)
 			if errors.Is(err, dispatch.ErrBusy) {
 				return answer, worst
 			}
-			if errors.Is(err, dispatch.ErrRecheck) || errors.Is(err, runtime.ErrNotStarted) {
-				tries-- // both use up something finite: a new table, an instance
-			}
-			trouble, rerouted = problemOf(err), errors.Is(err, dispatch.ErrRecheck) && f.seesFreeLanes()
+			trouble = problemOf(err)
 		}
 		if trouble == nil {
 			return answer, nil
 		}
-		if trouble == notIdempotent && origin != route.Client {
-			return answer, trouble
-		}
-		if trouble == notIdempotent && !worst.mayHaveRun { // then any revision may run it, once
-			repeatable = false
-			tries--
-		}
-		if trouble.mayHaveRun {
+		isWorst, again := attempts.Failed(trouble.kind())
+		if isWorst {
 			worst = trouble
-			if !repeatable || origin != route.Client {
-				break
-			}
 		}
-		if trouble == overShare {
-			if !worst.mayHaveRun {
-				worst = overShare
-			}
-			// A client that is seldom refused may well have room on another node.
-			if origin != route.Client || f.pause(ctx, client) > time.Until(due)/4 {
-				break
-			}
-			if f.expectsInstanceBy(due) { // its share grows with the instances
-				tries--
-			}
+		if !again || trouble == overShare && !f.paused(&attempts, f.pause(ctx, client), due) {
+			break
 		}
 		if ctx.Err() != nil && !worst.mayHaveRun {
 			worst = hungUp
@@ -89,6 +58,30 @@ func (f *Function) place(
 		}
 	}
 	return dispatch.Answer{}, worst
+}
+
+func (f *Function) runHere(
+	ctx context.Context, client fair.Client, dst []byte, request exchange.Request, due time.Time, attempts *route.Attempts,
+) (dispatch.Answer, error) {
+	attempts.Stays()
+	_, service := f.pool.Outlook()
+	answer, err := f.pool.Exchange(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)), attempts.Repeatable)
+	if errors.Is(err, dispatch.ErrRecheck) || errors.Is(err, runtime.ErrNotStarted) {
+		attempts.SentBack(errors.Is(err, dispatch.ErrRecheck) && f.seesFreeLanes())
+	}
+	return answer, err
+}
+
+func (p *problem) kind() route.Trouble {
+	switch {
+	case p == notIdempotent:
+		return route.NotIdempotent
+	case p == overShare:
+		return route.OverShare
+	case p.mayHaveRun:
+		return route.MayHaveRun
+	}
+	return route.NotRun
 }
 
 func problemOf(err error) *problem {
@@ -114,37 +107,30 @@ func problemOf(err error) *problem {
 // choose routes a request. After a verdict of Forward the caller must call forward.
 // Any other verdict holds only if the client is admitted here.
 func (f *Function) choose(
-	ctx context.Context, client fair.Client, origin route.Origin, due time.Time, rerouted bool,
+	ctx context.Context, client fair.Client, attempts *route.Attempts, due time.Time,
 ) (_ route.Choice, admitted bool) {
 	here := f.pool.ProspectFor(ctx, client)
-	if !here.Admitted {
-		here.Wait = pool.Never
-	} else if here.Wait == 0 {
+	if here.Immediate() {
 		return route.Choice{Verdict: route.Queue}, true
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	choice := f.router.Choose(f.gateway.now(), route.Question{
-		Origin: origin, Budget: time.Until(due), Wait: here.Wait, Service: here.Service, Doubt: here.Doubt,
-		Standing: here.Standing, Stranded: here.Stranded || rerouted && here.Standing, Grows: here.Grows,
-	})
-	if choice.Verdict == route.Forward {
-		f.router.Sent(choice.Node) // before another request's Choose replaces the estimate that it records
-	}
-	return choice, here.Admitted
+	return f.router.Place(f.gateway.now(), attempts, here, time.Until(due)), here.Admitted
 }
 
 // wouldForward reports whether a new request would go to another node.
 func (f *Function) wouldForward() bool {
 	wait, service := f.pool.Outlook()
-	question := route.Question{Origin: route.Client, Budget: f.spec.Load().Deadline, Wait: wait, Service: service, Doubt: f.pool.Doubt()}
+	doubt := f.pool.Doubt()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.router.Choose(f.gateway.now(), question).Verdict == route.Forward
+	return f.router.WouldForward(f.gateway.now(), wait, service, doubt, f.spec.Load().Deadline)
 }
 
-func (f *Function) forward(ctx context.Context, to route.Choice, request exchange.Request, due time.Time, repeatable bool) handBack {
-	spec := f.spec.Load()
+func (f *Function) forward(
+	ctx context.Context, to route.Choice, request exchange.Request, due time.Time, attempts *route.Attempts,
+) handBack {
+	spec, repeatable := f.spec.Load(), attempts.Repeatable
 	call := handOver{function: spec.Name, origin: route.SameSite, budget: time.Until(due) - to.RoundTrip, repeatable: repeatable}
 	call.hasBody, call.length, call.upgrade = request.Body != nil, request.Length, request.Upgrade
 	if to.Remote {
@@ -169,9 +155,7 @@ func (f *Function) forward(ctx context.Context, to route.Choice, request exchang
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.router.Replied(f.gateway.now(), to.Node, reply.wait)
-	if reply.problem == overloaded && !route.OutOfTime(time.Until(due), spec.Deadline, reply.wait) {
-		f.router.Refused(f.gateway.now(), to.Node)
-	}
+	heard := route.Reply{Node: to.Node, Wait: reply.wait, Overloaded: reply.problem == overloaded}
+	f.router.Returned(f.gateway.now(), attempts, heard, time.Until(due), spec.Deadline)
 	return reply
 }

@@ -171,7 +171,7 @@ func (f *Function) planOnce(now time.Duration, agents map[string]*agent.Agent, r
 	a := agents[f.gateway.node]
 	if a.Stir(now); now >= a.Due() {
 		a.Tick(now, func() plan.Observation {
-			local := f.pool.Status().Local()
+			local := f.pool.Status().Local
 			local.Function, local.Snapshot, local.Copy = "f", "v1", plan.Whole
 			local.Entered, local.FromOtherSites = f.Counters().Entered, f.Counters().FromOtherSites
 			idle := &heat.Report{Room: room, FreeRoom: room - local.Live, Cores: 4, IdleCPU: 1}

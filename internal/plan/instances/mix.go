@@ -1,23 +1,18 @@
-package dispatch
+package instances
 
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/pool"
 )
 
 // During a release or a split, a pool has instances of several revisions. They
 // share its queue, its room and its rights, so the quota holds for their sum.
-// All but SetCanary run with mu held.
 
 // SetCanary gives percent of the requests to a second revision, whose image
-// must be whole; nil ends that. It takes effect with the next SetSource.
+// must be whole; nil ends that.
 func (p *Pool) SetCanary(source *Source, percent int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if percent == 0 {
 		source = nil
 	}
@@ -32,29 +27,30 @@ func (p *Pool) split() bool {
 	return p.canary != nil && p.source != nil && p.canary.Snapshot != p.source.Snapshot
 }
 
-func (p *Pool) isCanary(in *instance) bool { return p.split() && in.snapshot == p.canary.Snapshot }
+func (p *Pool) isCanary(in *Instance) bool { return p.split() && in.Snapshot == p.canary.Snapshot }
 
-func (p *Pool) mixed() bool {
+// Mixed reports whether the pool is in a release or a split.
+func (p *Pool) Mixed() bool {
 	if p.split() {
 		return true
 	}
-	return slices.ContainsFunc(p.instances, func(in *instance) bool {
-		return in.retired == "" && (in.held || p.source != nil && in.snapshot != p.source.Snapshot)
+	return slices.ContainsFunc(p.all, func(in *Instance) bool {
+		return in.Retired == "" && (in.held || p.source != nil && in.Snapshot != p.source.Snapshot)
 	})
 }
 
-// runs reports whether an instance of the snapshot is taking requests.
-func (p *Pool) runs(id snapshot.ID) bool {
-	return slices.ContainsFunc(p.instances, func(in *instance) bool { return in.Ready && !in.held && in.snapshot == id })
+// Runs reports whether an instance of the snapshot is taking requests.
+func (p *Pool) Runs(id string) bool {
+	return slices.ContainsFunc(p.all, func(in *Instance) bool { return in.Ready && !in.held && in.Snapshot == id })
 }
 
 // mustWait says that a new instance is among the first of its revision, and
 // another revision can serve until they are all ready.
-func (p *Pool) mustWait(in *instance) bool {
+func (p *Pool) mustWait(in *Instance) bool {
 	others := false
-	for _, other := range p.instances {
+	for _, other := range p.all {
 		if other != in && other.Ready && !other.held {
-			if other.snapshot == in.snapshot {
+			if other.Snapshot == in.Snapshot {
 				return false
 			}
 			others = true
@@ -65,11 +61,11 @@ func (p *Pool) mustWait(in *instance) bool {
 
 // openSized lets a revision take requests once none of its instances is still starting.
 func (p *Pool) openSized() {
-	for _, in := range p.instances {
-		starting := func(other *instance) bool {
-			return other.snapshot == in.snapshot && !other.Ready && other.retired == ""
+	for _, in := range p.all {
+		starting := func(other *Instance) bool {
+			return other.Snapshot == in.Snapshot && other.isStarting()
 		}
-		if in.Ready && in.held && (!slices.ContainsFunc(p.instances, starting) || p.runs(in.snapshot)) {
+		if in.Ready && in.held && (!slices.ContainsFunc(p.all, starting) || p.Runs(in.Snapshot)) {
 			in.held = false
 			p.idle = append(p.idle, in)
 		}
@@ -83,11 +79,12 @@ func (p *Pool) reconcileMix(want int) {
 	for alone && !p.wasAlone && p.queue.Len() > 0 {
 		p.grant(nil) // they waited for the main revision, which other nodes may have
 	}
-	if p.wasAlone = alone; p.source != nil && p.ctx.Err() == nil {
+	p.wasAlone = alone
+	if p.source != nil && !p.host.Closed() {
 		p.changeMix(want)
 	}
 	for p.queue.Len() > 0 && p.mayKeepAll() {
-		in := p.takeIdle()
+		in := p.TakeIdle()
 		if in == nil {
 			break
 		}
@@ -96,18 +93,18 @@ func (p *Pool) reconcileMix(want int) {
 }
 
 func (p *Pool) changeMix(want int) {
-	isMain := func(in *instance) bool { return in.snapshot == p.source.Snapshot }
-	now := time.Now()
-	mix := pool.Mix{Live: len(p.instances), Limit: p.allowed(), Failing: now.Before(p.forkAt) || !p.source.Whole}
+	isMain := func(in *Instance) bool { return in.Snapshot == p.source.Snapshot }
+	now := p.host.Now()
+	mix := pool.Mix{Live: len(p.all), Limit: p.Allowed(), Failing: p.failing() || !p.source.Whole}
 	mix.Cold, mix.CostlyForks = p.source.Cold, p.source.CostlyForks
-	if p.split() && now.After(p.canaryAt) {
+	if p.split() && now >= p.canaryAt {
 		mix.Percent = p.turns.Percent
 	}
-	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
 	mix.StreamGrace = p.streamGrace()
-	for _, in := range p.instances {
+	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
+	for _, in := range p.all {
 		switch {
-		case in.retired != "":
+		case in.Retired != "":
 		case isMain(in):
 			tally(&mix.Main, in)
 		case p.isCanary(in):
@@ -116,23 +113,23 @@ func (p *Pool) changeMix(want int) {
 			mix.Outdated++
 		}
 	}
-	change := p.remixer.Next(now.Sub(p.born), mix, p.state(), want)
-	p.retireSome(-change.Outdated, "another revision took its traffic", func(in *instance) bool { return !isMain(in) && !p.isCanary(in) })
+	change := p.remixer.Next(now, mix, p.State(), want)
+	p.retireSome(-change.Outdated, "another revision took its traffic", func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
 	p.retireSome(-change.Main, p.room.WhyEnd(p.ready), isMain)
 	p.retireSome(-change.Canary, p.room.WhyEnd(p.ready), p.isCanary)
-	if change.Main > 0 && p.source.Load != nil {
-		p.load()
+	if change.Main > 0 && p.source.OnDisk {
+		p.host.Load(p.source)
 		return
 	}
 	for ; change.Main > 0 && p.takeRoom(); change.Main-- {
-		p.fork(*p.source)
+		p.host.Fork(p.source)
 	}
 	for ; change.Canary > 0 && p.takeRoom(); change.Canary-- {
-		p.fork(*p.canary)
+		p.host.Fork(p.canary)
 	}
 }
 
-func tally(g *pool.Group, in *instance) {
+func tally(g *pool.Group, in *Instance) {
 	switch {
 	case !in.Ready:
 		g.Starting++
@@ -144,11 +141,11 @@ func tally(g *pool.Group, in *instance) {
 }
 
 // retireSome takes idle instances before busy ones.
-func (p *Pool) retireSome(count int, why string, of func(*instance) bool) {
+func (p *Pool) retireSome(count int, why string, of func(*Instance) bool) {
 	for _, busy := range []bool{false, true} {
-		for _, in := range p.instances {
-			if count > 0 && in.Ready && (in.busy+in.streams.Open() > 0) == busy && of(in) {
-				p.retire(in, why)
+		for _, in := range p.all {
+			if count > 0 && in.Ready && in.Occupied() == busy && of(in) {
+				p.Retire(in, why)
 				count--
 			}
 		}
@@ -178,8 +175,8 @@ func (p *Pool) nextIdle() int {
 // leastBusy spares an instance that has fallen behind, as a new one does while it compiles.
 func (p *Pool) leastBusy() int {
 	best := len(p.idle) - 1
-	for i := best - 1; i >= 0 && p.idle[best].busy+p.idle[best].streams.Open() > 0; i-- {
-		if cmp.Or(cmp.Compare(p.idle[i].busy, p.idle[best].busy), byStreams(p.idle[i], p.idle[best])) < 0 {
+	for i := best - 1; i >= 0 && p.idle[best].Occupied(); i-- {
+		if cmp.Or(cmp.Compare(p.idle[i].Busy, p.idle[best].Busy), bySoonestEnd(p.idle[i], p.idle[best])) < 0 {
 			best = i
 		}
 	}
@@ -189,32 +186,33 @@ func (p *Pool) leastBusy() int {
 // canaryAlone says that no other revision runs here, or is a clone's start away. Such a node
 // keeps only the requests that have nowhere else to go.
 func (p *Pool) canaryAlone() bool {
-	other := func(in *instance) bool { return in.retired == "" && !p.isCanary(in) && (in.Ready || !p.source.Cold) }
-	return p.split() && p.ready > 0 && !p.handingOver() && !slices.ContainsFunc(p.instances, other)
+	other := func(in *Instance) bool { return in.Retired == "" && !p.isCanary(in) && (in.Ready || !p.source.Cold) }
+	return p.split() && p.ready > 0 && !p.handingOver() && !slices.ContainsFunc(p.all, other)
 }
 
 // handingOver says that the smaller side of a split was the main revision here, and that the replicas of the new one
 // have yet to open. It serves as before until then, since every other node may be waiting for them too.
 func (p *Pool) handingOver() bool {
-	return p.split() && p.source.Cold && p.lastMain == p.canary.Snapshot && p.runs(p.lastMain)
+	return p.split() && p.source.Cold && p.lastMain == p.canary.Snapshot && p.Runs(p.lastMain)
 }
 
 // noteMain remembers the last main revision that has taken requests here.
 func (p *Pool) noteMain() {
-	if p.source != nil && p.lastMain != p.source.Snapshot && p.runs(p.source.Snapshot) {
+	if p.source != nil && p.lastMain != p.source.Snapshot && p.Runs(p.source.Snapshot) {
 		p.lastMain = p.source.Snapshot
 	}
 }
 
-// takeIdle returns an instance for one request, or nil.
-func (p *Pool) takeIdle() *instance {
+// TakeIdle returns an instance for one request, or nil.
+func (p *Pool) TakeIdle() *Instance {
 	at := p.nextIdle()
 	if at < 0 {
 		return nil
 	}
 	in := p.idle[at]
 	p.idle = slices.Delete(p.idle, at, at+1)
-	if in.busy++; in.busy < in.lanes {
+	in.Busy++
+	if in.Busy < in.Lanes {
 		p.idle = slices.Insert(p.idle, 0, in) // the others take a request first
 	}
 	if p.canary != nil {
@@ -222,3 +220,6 @@ func (p *Pool) takeIdle() *instance {
 	}
 	return in
 }
+
+// HasIdle reports whether any instance has a free lane.
+func (p *Pool) HasIdle() bool { return len(p.idle) > 0 }

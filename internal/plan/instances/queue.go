@@ -1,0 +1,166 @@
+package instances
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/chain"
+)
+
+// maxQueue bounds the queue whatever the estimates say.
+const maxQueue = 4096
+
+// lookAgain is how often a pool is sized while it has a queue. Behind slow requests nothing else happens that would do it.
+const lookAgain = 10 * time.Millisecond
+
+// A Waiter is a request's place in the queue, which is in the order of Rank, and first come, first served within one.
+type Waiter struct {
+	Request Request
+	Rank    chain.Rank
+	since   time.Duration
+	place   *list.Element // nil unless it is in the queue
+}
+
+// A Request is the host's side of a Waiter.
+type Request interface {
+	// Grant gives it a lane of the instance, or with nil sends it back to be routed again. It must not call the pool.
+	Grant(*Instance)
+}
+
+// Queued counts the requests that wait, in the queue or at a busy instance.
+func (p *Pool) Queued() int { return p.queue.Len() + p.lined }
+
+// Waiting counts those in the queue.
+func (p *Pool) Waiting() int { return p.queue.Len() }
+
+// Waiters yields those in the queue, which must not change meanwhile.
+func (p *Pool) Waiters(yield func(*Waiter) bool) {
+	for e := p.queue.Front(); e != nil; e = e.Next() {
+		if !yield(e.Value.(*Waiter)) {
+			return
+		}
+	}
+}
+
+// Enqueue is for a request to which TakeIdle gave nothing. It reports false if the queue is full.
+// The last in a full queue is sent to be routed again for one that outranks it.
+func (p *Pool) Enqueue(w *Waiter) bool {
+	if p.queue.Len() >= maxQueue {
+		last := p.queue.Back()
+		if !w.Rank.Before(last.Value.(*Waiter).Rank) {
+			return false
+		}
+		p.queue.MoveToFront(last)
+		p.grant(nil)
+	}
+	w.since = p.host.Now()
+	if ahead, _ := p.placeFor(w.Rank); ahead != nil {
+		w.place = p.queue.InsertAfter(w, ahead)
+	} else {
+		w.place = p.queue.PushFront(w)
+	}
+	p.Reconcile()
+	return true
+}
+
+// placeFor returns the last request that a new one would wait behind, or nil, and how many it would pass.
+func (p *Pool) placeFor(rank chain.Rank) (ahead *list.Element, passed int) {
+	for ahead = p.queue.Back(); ahead != nil && rank.Before(ahead.Value.(*Waiter).Rank); ahead = ahead.Prev() {
+		passed++
+	}
+	return ahead, passed
+}
+
+// Dequeue takes a request out of the queue, and reports whether it was still there.
+func (p *Pool) Dequeue(w *Waiter) bool {
+	if w.place == nil {
+		return false
+	}
+	p.queue.Remove(w.place)
+	w.place = nil
+	return true
+}
+
+func (p *Pool) grant(in *Instance) {
+	w := p.queue.Front().Value.(*Waiter)
+	p.Dequeue(w)
+	w.Request.Grant(in)
+}
+
+// SendBack has every request in the queue routed again.
+func (p *Pool) SendBack() {
+	for p.queue.Len() > 0 {
+		p.grant(nil)
+	}
+}
+
+// Parked reports whether requests wait here with no instance to count on.
+func (p *Pool) Parked() bool { return p.queue.Len() > 0 && p.State().Parked() }
+
+// Recheck sends parked requests back to be routed again.
+func (p *Pool) Recheck() {
+	if p.Parked() {
+		p.SendBack()
+	}
+}
+
+// Reroute sends up to that many requests back to be routed again, if they wait behind slow ones. The oldest go first.
+func (p *Pool) Reroute(most int) {
+	if p.queue.Len() > 0 && p.ready > 0 && p.Sizer.Standing(p.State()) {
+		for range min(most, p.queue.Len()) {
+			p.grant(nil)
+		}
+	}
+}
+
+// Release frees one of an instance's lanes.
+func (p *Pool) Release(in *Instance) {
+	in.Busy--
+	if in.Busy == in.Lanes {
+		p.lined--
+	}
+	p.Offer(in)
+}
+
+// Offer finds work for an instance's free lanes.
+func (p *Pool) Offer(in *Instance) {
+	if in.Retired == "" {
+		for in.Busy < in.Lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split() {
+			in.Busy++
+			p.grant(in)
+		}
+		if in.Busy == in.Lanes && p.mayLineUp(in) {
+			in.Busy++
+			p.lined++
+			p.grant(in)
+		}
+		if in.Busy >= in.Lanes {
+			return
+		}
+		if !slices.Contains(p.idle, in) {
+			p.idle = append(p.idle, in)
+		}
+	}
+	in.Process.StopIfDone()
+	p.Reconcile()
+}
+
+// mayLineUp says whether a busy instance is to be given its next request now.
+func (p *Pool) mayLineUp(in *Instance) bool {
+	return p.queue.Len() > 0 && in.Process.TakesNext() && p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed()
+}
+
+func (p *Pool) setAlarm() {
+	if !p.alarmed && p.queue.Len() > 0 && p.ready > 0 && !p.host.Closed() {
+		p.alarmed = true
+		p.host.SetAlarm(lookAgain)
+	}
+}
+
+// Alarm follows Host.SetAlarm. It reports whether the planner should hear from the node.
+func (p *Pool) Alarm() (pressing bool) {
+	p.alarmed = false
+	p.Reconcile()
+	return p.queue.Len() > 0
+}

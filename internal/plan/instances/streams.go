@@ -1,0 +1,40 @@
+package instances
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/pool"
+)
+
+// streamGrace is as in pool.Mix.
+func (p *Pool) streamGrace() (grace time.Duration) {
+	for _, in := range p.all {
+		if in.Ready && in.Streams.Open() > 0 {
+			grace = max(grace, in.StreamGrace)
+		}
+	}
+	return grace
+}
+
+func (in *Instance) awaitsStreams() bool {
+	return in.Streams.Open() > 0 && in.Process.GivesStreamsTime()
+}
+
+// hurryStreams cuts those of retired instances short, for as many as stand in the way of new ones.
+func (p *Pool) hurryStreams(want int) {
+	if want <= p.ready+p.starting || !slices.ContainsFunc(p.all, (*Instance).awaitsStreams) || p.failing() {
+		return
+	}
+	for _, in := range p.all {
+		if in.Retired != "" && !in.awaitsStreams() { // its place is about to be free
+			want--
+		}
+	}
+	for _, in := range p.all {
+		if in.awaitsStreams() && pool.CutsStreamsShort(p.State(), len(p.all), want) {
+			in.Process.CutStreamsShort()
+			want--
+		}
+	}
+}
