@@ -16,3 +16,6 @@ func RequestField(request, name []byte) []byte {
 	}
 	return nil
 }
+
+// IsSample reports whether an encoded request has SampleHeader.
+func IsSample(request []byte) bool { return RequestField(request, []byte(SampleHeader)) != nil }

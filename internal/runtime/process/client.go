@@ -63,6 +63,7 @@ type client struct {
 	dial          func(deadline time.Time) (connection, error)
 	kept          *keepAlive    // nil if requests have no id
 	maxBodyBytes  int64         // of an answer to do
+	skims         bool          // do drops the rest of a longer one, and trailers
 	timeout, idle time.Duration // the function's
 	h2c           bool          // it speaks HTTP/2 instead
 	lanes         int
@@ -293,7 +294,7 @@ func (x *transfer) read(dst []byte, r *http1Response) (answer exchange.Answer, w
 		return answer, false, err
 	}
 	if x.whole {
-		answer.Head, err = r.readWhole(dst, x.maxBodyBytes)
+		answer.Head, err = r.readWhole(dst, x.maxBodyBytes, x.skims)
 		return answer, true, err
 	}
 	if x.dog != nil {

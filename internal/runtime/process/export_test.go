@@ -17,7 +17,7 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 	if err := r.readHead(method, "", ""); err != nil {
 		return nil, r.framing, err
 	}
-	response, err := r.readWhole(dst, maxBodyBytes)
+	response, err := r.readWhole(dst, maxBodyBytes, false)
 	return response, r.framing, err
 }
 
@@ -54,4 +54,9 @@ func StopConnectionsAging(of runtime.Instance) {
 	}
 	now := time.Now()
 	of.(*instance).kept.now = func() time.Time { return now }
+}
+
+// JudgeTimeout returns what a replica makes of a request that has run past its timeout.
+func JudgeTimeout(of runtime.Instance) error {
+	return of.(replica).Instance.(*instance).judge(runtime.ErrTimeout, false, time.Now().Add(time.Minute))
 }

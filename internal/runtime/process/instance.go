@@ -36,13 +36,14 @@ type instance struct {
 
 	adoptsNoMore atomic.Bool // see stopAdopting
 
-	client client
-	kept   *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
-	isPHP  atomic.Pointer[bool] // see readsOneRequest
-	calls  *egress.Session
-	caller *calls.Caller // nil if it calls no function
-	missed atomic.Int64  // requests in a row that it left unanswered
-	gone   chan struct{}
+	client  client
+	kept    *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
+	isPHP   atomic.Pointer[bool] // see readsOneRequest
+	calls   *egress.Session
+	caller  *calls.Caller // nil if it calls no function
+	missed  atomic.Int64  // requests in a row that it left unanswered
+	streams atomic.Int64  // answers that it has begun, and that are still open
+	gone    chan struct{}
 
 	restless bool          // it did not come to rest as it started, and is not waited for again
 	retiring chan struct{} // closed once it has more memory than it may keep
@@ -75,7 +76,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 		return in.cell.Dial(fn.Port, deadline)
 	}}
 	in.client.timeout, in.client.idle, in.client.h2c, in.client.lanes = fn.Timeout, fn.IdleTimeout, fn.SpeaksH2C(), fn.Lanes()
-	in.client.readsOneRequest = in.readsOneRequest
+	in.client.readsOneRequest, in.client.skims = in.readsOneRequest, !fn.LimitsBodies()
 	in.kept = &keepAlive{now: time.Now, ended: fn.Env[reseed.EchoSwitch] == "off"}
 	return in
 }
@@ -148,15 +149,19 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 	}
 	deadline := time.Now().Add(in.fn.Timeout)
 	c := in.client
-	c.kept = in.kept
+	c.kept, c.skims = in.kept, c.skims && whole && abi.IsSample(request.Head)
 	got, err := c.exchange(ctx, dst, request, terms{deadline, whole})
 	if got.Body != nil {
 		open.StopClock()
+		in.streams.Add(1)
 		got.Body = &judgedBody{Body: got.Body, in: in, open: open, unframed: got.unframed}
 		return got.Answer, nil
 	}
-	if request.Body != nil {
-		deadline = time.Now().Add(in.fn.Timeout)
+	if request.Body != nil { // which may have taken any time
+		deadline = time.Now()
+	}
+	if request.Body != nil && err == nil {
+		deadline = deadline.Add(in.fn.Timeout)
 	}
 	if err := in.judge(err, got.unframed, deadline); err != nil {
 		return answer, err
@@ -193,12 +198,13 @@ func (b *judgedBody) Close() {
 	b.Body.Close()
 	b.closing.Do(func() {
 		b.open.End()
+		b.in.streams.Add(-1)
 		b.in.finish()
 	})
 }
 
 // judge takes how an answer has ended, and returns one of package runtime's errors unless it is
-// whole. It stops an instance that is of no more use. A server has until the deadline to vouch for an unframed answer.
+// whole. It stops an instance that is of no more use. A server has until the deadline to show that it lives.
 func (in *instance) judge(err error, unframed bool, deadline time.Time) error {
 	err = in.examine(err, unframed, deadline)
 	if err == nil || runtime.CostsOneRequest(err) {
@@ -236,8 +242,9 @@ func (in *instance) examine(err error, unframed bool, deadline time.Time) error 
 		return fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
 	}
 	// A gRPC stream has no head until its first message, so one that is merely quiet ends here.
-	if err == runtime.ErrTimeout && in.client.h2c && in.missed.Add(1) < doubtAfter {
-		if answered, _ := in.probe(in.fn.ReadyRequest(), time.Now().Add(probeLimit)); answered {
+	// Nor is one slow request worth the streams that a new instance would cost.
+	if err == runtime.ErrTimeout && (in.client.h2c || in.streams.Load() > 0) && in.missed.Add(1) < doubtAfter {
+		if answered, _ := in.probe(in.fn.ReadyRequest(), deadline.Add(probeLimit)); answered {
 			return runtime.ErrCancelled
 		}
 	}

@@ -210,7 +210,7 @@ func errTooLong(limit int64) error {
 var errTrailers = errors.New("the response has trailers, which cannot be passed on")
 
 // readWhole is for a caller that takes no stream. Of an event stream it gets only the head.
-func (r *http1Response) readWhole(dst []byte, limit int64) ([]byte, error) {
+func (r *http1Response) readWhole(dst []byte, limit int64, skims bool) ([]byte, error) {
 	if r.endless() {
 		r.goesOn, r.unframed = false, false
 		return r.appendHead(dst, true), nil
@@ -222,10 +222,12 @@ func (r *http1Response) readWhole(dst []byte, limit int64) ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case int64(len(r.body)) > limit && skims:
+		_, err = io.Copy(io.Discard, &r.rest) // so that the handler runs to its end
 	case int64(len(r.body)) > limit:
 		return nil, errTooLong(limit)
-	case len(r.rest.trailer) > 0:
+	case len(r.rest.trailer) > 0 && !skims:
 		return nil, errTrailers
 	}
-	return r.appendHead(dst, true), nil
+	return r.appendHead(dst, true), err
 }

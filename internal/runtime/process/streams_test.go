@@ -207,3 +207,28 @@ func TestOnlyAServerWithAFreeWorkerAnswersAProbe(t *testing.T) {
 		t.Error("it answered while a stream had its only thread")
 	}
 }
+
+func TestSampleMayBeALargeAnswerOrAnEventStream(t *testing.T) {
+	t.Parallel()
+	fn, artifact := processtest.WaitingRoom(t)
+	for _, fn.Sample.Path = range []string{"/download?size=3000000", "/events"} {
+		packaged(t, fn, artifact)
+	}
+}
+
+func TestOneTimeoutDoesNotCostAServerItsStreams(t *testing.T) {
+	t.Parallel()
+	fn, artifact := processtest.WaitingRoom(t)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	open(t, in, getting("/events"))
+	if err := process.JudgeTimeout(in); !errors.Is(err, runtime.ErrTimeout) || !runtime.CostsOneRequest(err) {
+		t.Errorf("the first gave %v", err)
+	}
+	for range process.DoubtAfter - 2 {
+		process.JudgeTimeout(in)
+	}
+	if runtime.CostsOneRequest(process.JudgeTimeout(in)) {
+		t.Error("a server that answers no request was kept")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -19,7 +20,7 @@ func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, er
 	if err != nil {
 		return dst, err
 	}
-	return in.gather(answer, time.Now().Add(in.fn.Timeout-took))
+	return in.gather(answer, time.Now().Add(in.fn.Timeout-took), abi.IsSample(request))
 }
 
 // InvokePipelined implements runtime.Pipeliner. Every client's request takes this way.

@@ -149,8 +149,9 @@ func (s *stream) leave() {
 // Over implements runtime.HandledBody.
 func (s *stream) Over() <-chan struct{} { return s.over }
 
-// gather makes an answer whole by the deadline, and returns once its handler has. Of an event stream it keeps only the head.
-func (in *instance) gather(answer exchange.Answer, deadline time.Time) ([]byte, error) {
+// gather makes an answer whole by the deadline, and returns once its handler has. It keeps only the head
+// of an event stream, and of a sample's answer that is too long to be whole but could be streamed.
+func (in *instance) gather(answer exchange.Answer, deadline time.Time, isSample bool) ([]byte, error) {
 	s, streams := answer.Body.(*stream)
 	if !streams {
 		return answer.Head, nil
@@ -166,6 +167,9 @@ func (in *instance) gather(answer exchange.Answer, deadline time.Time) ([]byte, 
 		return answer.Head, nil
 	}
 	whole, err := exchange.Gather(answer.Head, len(head.Body), s, in.fn.MaxBodyBytes)
+	if err == exchange.ErrTooLarge && isSample && !in.fn.LimitsBodies() {
+		return answer.Head, nil
+	}
 	if err == exchange.ErrTooLarge {
 		fmt.Fprintf(in.output, "forktree: a response of over %d bytes is too long; raise max_body_kb in the manifest\n", in.fn.MaxBodyBytes)
 		return nil, errNoResponse

@@ -82,3 +82,12 @@ func TestAnswersStream(t *testing.T) {
 		}
 	})
 }
+
+func TestSampleMayBeALargeAnswer(t *testing.T) {
+	t.Parallel()
+	fn, module := wasmtest.Unruly(t)
+	fn.Timeout, fn.Sample.Path = patience, "/bytes?n=3000000"
+	if _, err := newSubject(t, fn, module).clone(t).Invoke(t.Context(), nil, fn.SampleRequest()); err != nil {
+		t.Error(err)
+	}
+}

@@ -217,7 +217,7 @@ func (in *instance) runSample(deadline time.Time) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.gather(answer, deadline)
+	return in.gather(answer, deadline, true)
 }
 
 func (in *instance) sample(deadline time.Time) (abi.Response, error) {

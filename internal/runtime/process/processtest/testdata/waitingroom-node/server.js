@@ -18,7 +18,6 @@ const routes = {
   '/listeners': (request, response) => response.end(`${listeners.size}`),
   '/produced': (request, response) => response.end(`${produced}`),
   '/broken': (request, response) => response.end(`${broken}`),
-  '/never': request => request.resume(),
   '/events'(request, response) {
     response.writeHead(200, { 'content-type': 'text/event-stream' }).flushHeaders();
     const tell = news => response.write(`data: ${news}\n\n`);
