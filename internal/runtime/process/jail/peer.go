@@ -51,12 +51,18 @@ func routePeer() error {
 }
 
 // peerSocket returns a TCP socket that connects from Peer. It takes no port until then.
-func peerSocket() (int, error) {
+func peerSocket() (int, error) { return socketFrom(Peer) }
+
+func socketFrom(address netip.Addr) (int, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), unix.Bind(fd, &unix.SockaddrInet4{Addr: Peer.As4()})); err != nil {
+	err = errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1), // a second frame would wait 40 ms for the first one's acknowledgement
+		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), unix.Bind(fd, &unix.SockaddrInet4{Addr: address.As4()}),
+	)
+	if err != nil {
 		unix.Close(fd)
 		return 0, err
 	}
