@@ -113,7 +113,7 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 // When ctx ends the server reads the end of the connection, if hangUps allows. exchange then waits
 // for its next sign of life, because until then it is still at work on the request.
 func (c client) exchange(ctx context.Context, dst []byte, request exchange.Request, t terms) (reply, error) {
-	if c.h2c {
+	if c.h2c && request.Upgrade == "" { // only HTTP/1.1 can switch, and many such servers speak that too
 		return c.exchangeH2C(ctx, dst, request, t)
 	}
 	asked, err := abi.ParseRequest(request.Head)

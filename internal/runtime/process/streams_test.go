@@ -2,6 +2,7 @@ package process_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/exchange/exchangetest"
+	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
