@@ -167,6 +167,7 @@ func (p *Pool) State() pool.State {
 	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.Queued(), Allowed: p.Allowed()}
 	s.Lanes = p.lanes()
 	s.Long = p.shares.Long() / s.Lanes
+	s.Crowded = p.crowded()
 	s.Mixed = p.Sizer.Keep > 0 && p.Mixed()
 	if p.source != nil {
 		s.Limit = s.Allowed

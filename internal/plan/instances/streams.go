@@ -17,6 +17,11 @@ func (p *Pool) streamGrace() (grace time.Duration) {
 	return grace
 }
 
+// crowded is as in pool.State.
+func (p *Pool) crowded() bool {
+	return len(p.idle) > 0 && !slices.ContainsFunc(p.idle, func(in *Instance) bool { return !in.Streams.Full() })
+}
+
 func (in *Instance) awaitsStreams() bool {
 	return in.Streams.Open() > 0 && in.Process.GivesStreamsTime()
 }

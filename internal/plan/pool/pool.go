@@ -46,6 +46,8 @@ type State struct {
 	Limit int
 	// Allowed is the same, image or not.
 	Allowed int
+	// Crowded says that one more stream would take a lane of any Idle instance, for want of places beside those.
+	Crowded bool
 	// Mixed says that the instances are of several revisions. It matters only with a Keep.
 	Mixed bool
 }
@@ -254,7 +256,7 @@ func (s *Sizer) Wait(state State) time.Duration {
 		return Never
 	}
 	if state.Idle > 0 {
-		return s.Stall + s.waitInside(state)
+		return s.Stall + max(s.waitInside(state), s.waitForPlace(state))
 	}
 	work := time.Duration(state.Queued+1) * (s.Pace() + s.Stall)
 	wait := Never

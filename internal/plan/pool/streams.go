@@ -1,5 +1,7 @@
 package pool
 
+import "time"
+
 // A stream is an exchange that stays open for as long as its client or its function likes. Its time is no service time.
 // It keeps its lane unless its instance is known to serve beside it. journal/decisions/streams-and-lanes.md has the reasons.
 
@@ -40,6 +42,9 @@ func (s *Streams) OccupyWorkers() bool { return !s.sure || s.places == 0 }
 
 // Fill is the share of the places beside the lanes that is taken.
 func (s *Streams) Fill() float64 { return float64(s.beside) / float64(max(s.usable(), 1)) }
+
+// Full reports whether there are places beside the lanes, and all are taken.
+func (s *Streams) Full() bool { return s.beside > 0 && s.beside >= s.usable() }
 
 func (s *Streams) usable() int {
 	if s.sure {
@@ -98,6 +103,15 @@ func (s *Sizer) ClaimedByStreams(state State, fill float64) float64 {
 		return 0
 	}
 	return max(fill, min(s.work.usage.Cores, float64(state.Ready))-s.work.usage.Busy)
+}
+
+// waitForPlace is enough to send a request to a node that has places, and too little to have it refused.
+// Nothing shows beforehand that it will be a stream, and the lanes that streams take are lost to requests.
+func (s *Sizer) waitForPlace(state State) time.Duration {
+	if !state.Crowded {
+		return 0
+	}
+	return min(2*SlowRequest, s.Deadline/5)
 }
 
 // YieldsLane reports whether a client whose streams hold so many lanes must give one up to another, whose streams hold

@@ -60,9 +60,11 @@ func (s *survey) startsSlowly() bool { return s.startTime > demand.NearFuture }
 func (s *survey) assignInstances() {
 	// Those that already run more keep the odd instance. One that is starting must not take the place of a node's last.
 	nodes := s.where((*surveyed).equipped)
+	shrinks := s.want < s.total(func(n *surveyed) int { return n.Ready })
 	slices.SortStableFunc(nodes, func(a, b *surveyed) int {
-		emptier := cmp.Compare(b.Heat.FreeRoom, a.Heat.FreeRoom) // or every function's next spike would start on one node
-		return cmp.Or(cmp.Compare(min(b.Ready, 1), min(a.Ready, 1)), cmp.Compare(b.Live, a.Live), emptier)
+		moreOpen := cmp.Compare(b.Claimed, a.Claimed) * btoi(shrinks) // a scale-in would cut its streams off
+		emptier := cmp.Compare(b.Heat.FreeRoom, a.Heat.FreeRoom)      // or every function's next spike would start on one node
+		return cmp.Or(cmp.Compare(min(b.Ready, 1), min(a.Ready, 1)), cmp.Compare(b.Live, a.Live), moreOpen, emptier)
 	})
 	raise := func(total int, limit func(*surveyed) int) {
 		claims := make([]share.Claim, len(nodes))

@@ -48,3 +48,14 @@ func TestNewPlannerKeepsSlowStartersForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestScaleInSparesTheNodeWithStreams(t *testing.T) {
+	for streaming := range 2 {
+		nodes := []*Node{runner("a", 1, 1, time.Millisecond), runner("b", 1, 1, time.Millisecond)}
+		nodes[streaming].Report.Functions[0].Claimed = 0.001
+		p := New(plan.Default{}, rand.New(rand.NewPCG(1, 2)), nil)
+		if got := targets(p, time.Hour, nodes[0], nodes[1]); got[streaming] != 1 || got[1-streaming] != 0 {
+			t.Errorf("node %d has the streams, and the nodes are to run %v", streaming, got)
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/exchange/exchangetest"
@@ -153,6 +154,14 @@ func TestStreamsOfAnEventLoopLeaveItsLaneFreeAndClaimByTheirNumber(t *testing.T)
 			if s := h.pool.Status(); s.Claimed != 0.5 || s.Service > time.Millisecond {
 				t.Errorf("half of the places claim %v instances, at a service time of %v", s.Claimed, s.Service)
 			}
+			before, _ := h.pool.Outlook()
+			for client := range fair.Client(manifest.MaxStreams / 2) {
+				h.get(client, "/events")
+			}
+			if after, _ := h.pool.Outlook(); before != 0 || after <= pool.SlowRequest {
+				t.Errorf("the node quotes %v while it has places, and %v without", before, after)
+			}
+			h.get(0, "/position")
 		})
 	}
 }
