@@ -42,10 +42,12 @@ func (x *Exchange) answerWithTrailer(r abi.Response, trailer, own []abi.Field) {
 		x.addField("Content-Length", strconv.FormatInt(length, 10))
 	}
 	x.endHead(r.Status)
-	x.answered = x.write(r.Body) == nil
 	if x.h2 != nil {
-		x.h2.setTrailer(trailer)
+		x.h2.conn.out.holders.Add(1)
+		defer x.h2.conn.out.holders.Add(-1)
+		defer x.h2.setTrailer(trailer)
 	}
+	x.answered = x.write(r.Body) == nil
 }
 
 // write sends the head and a body, of which it copies only what goes with the head.

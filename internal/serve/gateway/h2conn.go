@@ -36,6 +36,7 @@ type h2Conn struct {
 	net.Conn
 	client *client
 	in     *bufio.Reader
+	out    cork
 	server http.Server
 	closed context.Context
 	close  context.CancelFunc
@@ -49,6 +50,7 @@ type h2Conn struct {
 func (c *client) serveHTTP2(in *bufio.Reader) {
 	ahead, _ := in.Peek(in.Buffered()) // the reader itself goes back to a pool, perhaps before net/http's last read
 	h := &h2Conn{Conn: c.conn, client: c, in: bufio.NewReaderSize(io.MultiReader(bytes.NewReader(bytes.Clone(ahead)), c.conn), 1<<10)}
+	h.out.to = c.conn
 	h.closed, h.close = context.WithCancel(context.Background())
 	h.server = http.Server{
 		Handler: h, Protocols: new(http.Protocols), MaxHeaderBytes: maxHeaderBytes, IdleTimeout: idleTimeout,
@@ -72,7 +74,12 @@ func (c *client) serveHTTP2(in *bufio.Reader) {
 	<-h.closed.Done()
 }
 
-func (h *h2Conn) Read(p []byte) (int, error) { return h.in.Read(p) }
+func (h *h2Conn) Read(p []byte) (int, error) {
+	defer h.client.account.noteProgress() // it may be a request, whose handler has yet to start
+	return h.in.Read(p)
+}
+
+func (h *h2Conn) Write(p []byte) (int, error) { return h.out.Write(p) }
 
 func (h *h2Conn) Close() error {
 	defer h.close()

@@ -69,10 +69,10 @@ func (g *Gateway) answerPeer(ctx context.Context, payload []byte, call *peerCall
 func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (dispatch.Answer, *problem) {
 	g := f.gateway
 	request := exchange.Request{Head: call.request, Length: call.length, Upgrade: call.upgrade}
+	if g.streams.crowded() && call.expectsStream() && !g.streams.invites(clientOf(call.request)) {
+		return dispatch.Answer{}, overShare
+	}
 	if call.hasBody {
-		if !g.streams.invites(clientOf(call.request)) {
-			return dispatch.Answer{}, overShare
-		}
 		request.Body = call.enter(g.streams, 0).up.watch(call.body)
 	} else {
 		held := call.bytes()
@@ -151,6 +151,10 @@ func (f *Function) makeWhole(ctx context.Context, answer dispatch.Answer) (dispa
 		return dispatch.Answer{}, err
 	}
 	return answer, nil
+}
+
+func (c *peerCall) expectsStream() bool {
+	return c.hasBody || abi.IsEventStream(string(abi.RequestField(c.request, []byte("Accept"))))
 }
 
 func (c *peerCall) bytes() int64 {

@@ -86,6 +86,9 @@ func (r *streamRoom) isHog(client fair.Client) bool {
 	return r.sixteenths(r.clients[client]) >= 16/hogOneIn
 }
 
+// crowded is false while every client is invited.
+func (r *streamRoom) crowded() bool { return r.fullness.Load() >= refuseHogStreamsAt }
+
 // invites reports whether a client may ask for another stream.
 func (r *streamRoom) invites(client fair.Client) bool {
 	return r.hasRoom(client, refuseHogStreamsAt, refuseStreamsAt)

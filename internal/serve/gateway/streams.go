@@ -121,7 +121,7 @@ func (x *Exchange) outgoing() exchange.Request {
 // expectsStreamRoom reports whether the request may run, as far as the room for streams goes. One that is a stream enters it.
 func (f *Function) expectsStreamRoom(x *Exchange, uri string) bool {
 	g := f.gateway
-	if x.upload == nil && g.streams.fullness.Load() < refuseHogStreamsAt {
+	if x.upload == nil && !g.streams.crowded() {
 		return true
 	}
 	client := clientOf(x.encoded)

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -472,4 +473,37 @@ func FuzzUpload(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The clock is the test's.
+func TestSteadyUploadMayTakeAnyTimeButATrickleMayNot(t *testing.T) {
+	for _, size := range []int{900_000, 3_000_000} {
+		for perSecond, want := range map[int]*problem{2 * slowestUpload: nil, slowestUpload / 8: tooSlow} {
+			synctest.Test(t, func(t *testing.T) {
+				g, spec := New("entry", mesh.New(mesh.Config{}), nil, Options{}), manifest.New("f")
+				defer time.Sleep(time.Second)
+				defer g.peers.(*mesh.Mesh).Close()
+				spec.Runtime = manifest.RuntimeProcess
+				buyer, conn := net.Pipe()
+				defer conn.Close()
+				go func() {
+					_, err := fmt.Fprintf(buyer, "%sContent-Length: %d\r\n\r\n%s", post, size, make([]byte, 2*exchange.PieceBytes))
+					for ; err == nil; _, err = buyer.Write(make([]byte, perSecond/2)) {
+						time.Sleep(time.Second / 2)
+					}
+				}()
+				x := exchangeOn(conn, g.budget)
+				defer x.endStream()
+				_ = x.readHeader()
+				got := x.encode("/", "shop", sender{}, testID, &spec)
+				if got == nil && g.Add(spec, nil, 0).expectsStreamRoom(x, "/") && x.upload != nil {
+					_, err := exchange.Gather(make([]byte, 4), 0, x.upload, int64(size))
+					got = problemOfBody(err)
+				}
+				if got != want {
+					t.Errorf("%d bytes at %d a second got %+v", size, perSecond, got)
+				}
+			})
+		}
+	}
 }
