@@ -23,7 +23,8 @@ func BenchmarkFirstByte(b *testing.B) {
 	s := openShop(b, 1)
 	doors := []door{s.direct, s.local, s.hop}
 	for _, c := range []struct{ name, host, path string }{
-		{"whole", inHTTP1, "/get"}, {"events", inHTTP1, "/quiet"}, {"chunks", inHTTP1, "/drip?duration=1s&numbytes=2&delay=0"},
+		{"whole", inHTTP1, "/get"}, {"events", inHTTP1, "/quiet"}, {"chunks", inHTTP1, "/quiet?type=text/plain"},
+		{"small-and-slow", inHTTP1, "/drip?duration=20ms&numbytes=2&delay=0"},
 		{"download", inHTTP1, "/zeros?n=3000000"}, {"events-h2c", inH2C, "/quiet"},
 	} {
 		for _, h2 := range []bool{false, true} {

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -34,7 +35,7 @@ func main() {
 
 // quiet sends one event, and never ends.
 func quiet(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Content-Type", cmp.Or(r.FormValue("type"), "text/event-stream"))
 	fmt.Fprint(w, "data: hello\n\n")
 	w.(http.Flusher).Flush()
 	<-r.Context().Done()
