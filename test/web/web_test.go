@@ -13,8 +13,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -117,8 +119,15 @@ func startHAProxy(t testing.TB, front, first, second door) {
 func background(t testing.TB, program string, args ...string) {
 	command := exec.CommandContext(t.Context(), program, args...)
 	command.Stderr, command.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	ctx := t.Context()
+	running.Go(func() {
+		runtime.LockOSThread() // Pdeathsig comes when the thread ends
+		if err := command.Run(); ctx.Err() == nil {
+			t.Errorf("%s ended early: %v", command, err)
+		}
+	})
 }
 
 // writeCertificate returns a file that has the key too.

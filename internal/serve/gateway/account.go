@@ -27,9 +27,10 @@ const (
 // is to make the socket's deadline pass, so deadlines are set through awaitClient.
 type account struct {
 	stream
-	budget *Budget
-	fixed  int64                  // bytes, for the connection itself
-	ready  func(event int16) bool // whether the socket can be read or written now
+	budget  *Budget
+	fixed   int64                  // bytes, for the connection itself
+	sockets int64                  // 1, or 0 for one of the requests on a connection in HTTP/2
+	ready   func(event int16) bool // whether the socket can be read or written now
 
 	hadOwnAnswer bool // only the connection's goroutine uses it
 
@@ -235,8 +236,8 @@ func (a *account) setShed(shed bool) {
 		sign = -1
 	}
 	a.budget.held.Add(sign * a.held)
-	a.budget.connections.Add(sign)
-	a.owner.add(sign*a.held, sign)
+	a.budget.connections.Add(sign * a.sockets)
+	a.owner.add(sign*a.held, sign*a.sockets)
 }
 
 func (a *account) wasShed() bool {

@@ -198,8 +198,12 @@ func (b *Budget) discard(bytes int64) {
 
 // open takes over a client's socket, for which it charges fixed bytes.
 func (b *Budget) open(socket stream, ready func(event int16) bool, fixed int64) *account {
-	a := &account{stream: socket, budget: b, ready: ready, fixed: fixed}
-	b.connections.Add(1)
+	return b.enter(&account{stream: socket, ready: ready, fixed: fixed, sockets: 1})
+}
+
+func (b *Budget) enter(a *account) *account {
+	a.budget = b
+	b.connections.Add(a.sockets)
 	b.mu.Lock()
 	b.accounts[a] = struct{}{}
 	b.mu.Unlock()

@@ -215,3 +215,13 @@ func TestCorkKeepsOrderAndLetsGoInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsOnOneConnectionCountAsOneDescriptor(t *testing.T) {
+	v := newStreamShop(t, true, Options{}).visitor(t, 1, true)
+	for range 5 {
+		v.post(t, "/feed", nil)
+	}
+	if descriptors, bytes := v.budget.connections.Load(), v.budget.held.Load(); descriptors != 1 || bytes != 0 {
+		t.Errorf("five streams take %d descriptors and %d bytes from ordinary requests", descriptors, bytes)
+	}
+}

@@ -43,11 +43,7 @@ func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
 
 	s := newH2Request(h, w, r)
 	own := c.connection
-	// Bytes in the socket may be this request's, but room there does not mean that it may send.
-	ready := func(event int16) bool {
-		return event == unix.POLLIN && !c.server.budget.isHog(c.owner, 0) && c.account.ready(event)
-	}
-	own.account = c.server.budget.open(s, ready, connectionBytes)
+	own.account = c.server.budget.enter(&account{stream: s, ready: h.mayBeReady, fixed: connectionBytes})
 	defer c.server.budget.close(own.account)
 	own.account.assign(c.owner)
 	own.account.hadOwnAnswer = !first
@@ -63,6 +59,13 @@ func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
 		h.goAway()
 	}
 	return x.answered
+}
+
+// mayBeReady is a request's account's ready. Bytes in the socket may be that request's, and a client
+// that is no hog has the benefit of the doubt. Room in the socket does not mean that flow control lets it send.
+func (h *h2Conn) mayBeReady(event int16) bool {
+	c := h.client
+	return event == unix.POLLIN && !c.server.budget.isHog(c.owner, 0) && c.account.ready(event)
 }
 
 // takeHeader is readHeader, for a request that net/http has read.

@@ -48,8 +48,8 @@ func (a *account) assign(s *share) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if s != a.owner && !a.shed {
-		a.owner.add(-a.held, -1)
-		s.add(a.held, 1)
+		a.owner.add(-a.held, -a.sockets)
+		s.add(a.held, a.sockets)
 	}
 	a.owner = s
 }
