@@ -43,6 +43,18 @@ func TestRehearsalWithPaymentsAndAWarmedPublish(t *testing.T) {
 	}
 }
 
+func TestRehearsalWithCalls(t *testing.T) {
+	s, _ := quietRun(t)
+	callee := s.Functions[0]
+	callee.Name, callee.Traffic, callee.Payment = "pricing", scenario.Traffic{}, time.Millisecond
+	s.Functions[0].Calls = []string{callee.Name}
+	s.Functions = append(s.Functions, callee)
+	result := rehearse(t, s)
+	if result.Functions[callee.Name].ExecutionsPerRequest == 0 || !strings.Contains(strings.Join(result.Notes, "\n"), "charges were audited") {
+		t.Errorf("the callee did not run, or its charges were not audited: %q", result.Notes)
+	}
+}
+
 // rehearse makes each machine an address of its own in 127/8, drawn so that runs do not meet.
 func rehearse(t *testing.T, s *scenario.Scenario) *report.Report {
 	dir, binary := t.TempDir(), clustertest.LabBinary(t)

@@ -157,7 +157,7 @@ machine without --host has no node.`,
 	trial.register(cmd)
 	flags.StringVar(&share, "load", "own", "the traffic to offer: own (the node's), none, or `PART/PARTS` of the whole fleet's, from 0")
 	flags.StringVar(&o.Example, "conduct", "", "conduct the run, deploying the checkout example in this `folder`, or the one beside it of a function's runtime")
-	flags.DurationVar(&o.Patience, "patience", 5*time.Minute, "how long to wait for the start time")
+	flags.DurationVar(&o.Patience, "patience", 15*time.Minute, "how long to wait for the start time")
 	flags.DurationVar(&o.Lead, "lead", 8*time.Second, "the notice that the conductor gives of the start, up to 25s")
 	flags.DurationVar(&o.Settle, "settle", scenario.Settle, "how long the run lasts after its traffic; the same on all machines")
 	// With this a run's record outlasts a loss of power; its cost was not measured. It is off because it needs such storage.

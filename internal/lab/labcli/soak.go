@@ -23,6 +23,7 @@ type soakFlags struct {
 	extras  []string
 	standby policy.Standby
 	fencing bool
+	calls   bool
 }
 
 func soakCommand() *cobra.Command {
@@ -33,7 +34,8 @@ func soakCommand() *cobra.Command {
 		Long: `Runs two functions on nine nodes under load. Every 15 seconds brings a spike, a
 publish, a scale request and six or seven overlapping faults, and then a calm.
 The seed fixes all of it, and a shorter run is the beginning of a longer one.
-With --standby on, a third function has buyers only now and then.
+With --standby on, a third function has buyers only now and then. With --calls,
+two more call each other and the second, and the functions have priorities.
 
 Each checkout pays, and writes its order to a PostgreSQL that the soak starts,
 unless --extras "" is given. No order or charge may be doubled, none that was
@@ -51,6 +53,7 @@ promise was broken, an answer was wrong, or the fleet did not come back whole.`,
 	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/soak-SEED)")
 	cmd.Flags().Var(&flags.standby, "standby", "what idle nodes hold: on (one image, which they keep overwriting), evicted (touched memory alone) or off (nothing)")
 	cmd.Flags().BoolVar(&flags.fencing, "fencing", true, "let the fleet power off silent nodes, and add a drain and a failure at a full quota to each round")
+	cmd.Flags().BoolVar(&flags.calls, "calls", true, "add priorities, calls between functions, and a publish of a callee to each round")
 	extrasFlag(cmd, &flags.extras, backoffice.Payments)
 	return cmd
 }
@@ -65,6 +68,9 @@ func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
 	}
 	if flags.fencing {
 		soak.AddFencing(o.Scenario)
+	}
+	if flags.calls {
+		soak.AddCalls(o.Scenario)
 	}
 	if o.Out == "" {
 		o.Out = filepath.Join("out", fmt.Sprint("soak-", flags.seed))

@@ -204,9 +204,12 @@ func flawsOf(t *testing.T, o Options, situations map[string]func(*world) bool, m
 			found = append(found, fmt.Sprintf("planners: %s still follows %s", n.name, n.agent.Planner()))
 		}
 	}
+	lost := func(f *function) bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running() && m.stores(f.published) })
+	}
 	for _, f := range w.functions {
-		// No design survives the loss of every copy.
-		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running() && m.stores(f.published) }) {
+		// No design survives the loss of every copy of a function, or of one that it calls.
+		if !lost(f) && !slices.ContainsFunc(o.Scenario.CallTree(f.index), func(c scenario.Call) bool { return lost(w.functions[c.Function]) }) {
 			found = slices.Concat(found, unrecovered(f, r.Functions[f.Name]), stuckRights(t, f))
 		}
 	}

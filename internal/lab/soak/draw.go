@@ -124,6 +124,25 @@ func AddFencing(s *scenario.Scenario) {
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 }
 
+// AddCalls gives a drawn run a function of the highest priority, which calls a private one, which calls one that has buyers
+// of its own and the lowest priority. The quotas then come to more than the fleet's room.
+func AddCalls(s *scenario.Scenario) {
+	search := &s.Functions[1]
+	basket, pricing := *search, *search
+	search.Priority = -1
+	basket.Name, basket.Priority, basket.Concurrency, basket.Calls = "basket", 10, 4, []string{"pricing"}
+	pricing.Name, pricing.Traffic, pricing.Calls = "pricing", scenario.Traffic{}, []string{search.Name}
+	basket.Traffic.HotSetMovesAt = nil
+
+	d := dealer{Scenario: s, random: s.Rand("calls")}
+	for d.from = 0; d.from < s.Duration(); d.from += Round {
+		d.traffic(&basket.Traffic, search.Traffic.Rate(0)/3)
+		d.Events = append(d.Events, scenario.Event{At: d.from + d.between(0, storm), Do: scenario.Publish, Function: pricing.Name})
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+	s.Functions = append(s.Functions, basket, pricing)
+}
+
 // A dealer adds one round at a time.
 type dealer struct {
 	*scenario.Scenario
