@@ -23,6 +23,7 @@ var baseContext = context.WithValue(context.Background(), http.ServerContextKey,
 // of them when the handler returns: a goroutine may keep it for longer.
 type exchange struct {
 	request http.Request
+	context requestContext
 	header  http.Header
 	lane    int
 
@@ -92,7 +93,8 @@ func (x *exchange) decode(ctx context.Context, encoded []byte) error {
 		r.Body = (*body)(x)
 		r.Header["Content-Length"] = []string{strconv.Itoa(len(x.unread))}
 	}
-	x.request = *r.WithContext(ctx)
+	x.context = requestContext{ctx, r.Header[abi.RequestIDHeader]}
+	x.request = *r.WithContext(&x.context)
 	return nil
 }
 

@@ -61,7 +61,7 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err := checkSettings(t.settings, r); err != nil {
 		return nil, err
 	}
-	header := r.Header
+	header := callHeader(r)
 	if t.settings.DisableCompression && header.Get("Accept-Encoding") == "" {
 		header = header.Clone()
 		header.Set("Accept-Encoding", "identity") // or the node would ask for gzip
@@ -153,4 +153,18 @@ func contentLength(method string, status int, header http.Header) int64 {
 		return length
 	}
 	return -1
+}
+
+// callHeader returns the header to send. Only a call to a function gets the request's id, which its node takes off again.
+func callHeader(r *http.Request) http.Header {
+	if !strings.HasSuffix(r.URL.Hostname(), abi.CallSuffix) {
+		return r.Header
+	}
+	id, _ := r.Context().Value(requestIDKey{}).([]string)
+	if id == nil || r.Header == nil {
+		return r.Header
+	}
+	header := r.Header.Clone()
+	header[abi.RequestIDHeader] = id
+	return header
 }

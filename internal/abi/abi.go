@@ -19,6 +19,12 @@ const SampleHeader = "Forktree-Sample"
 // every client's request, and a client cannot.
 const ClientAddrHeader = "Forktree-Client-Addr"
 
+// RequestIDHeader is on every request from a gateway, and on every answer.
+const RequestIDHeader = "Forktree-Request-Id"
+
+// CallSuffix ends the host names at which functions call each other.
+const CallSuffix = ".forktree.internal"
+
 // UncompressedHeader is on the answer to an outbound call if the node has decompressed it.
 const UncompressedHeader = "Forktree-Uncompressed"
 

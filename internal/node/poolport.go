@@ -23,6 +23,7 @@ func (p poolPort) Status() rules.PoolStatus {
 	if p.front != nil {
 		counters := p.front.Counters()
 		status.Entered, status.FromOtherSites, status.Lost = counters.Entered, counters.FromOtherSites, p.front.Lost()
+		status.CallCounts.Answered, status.CallCounts.Made = s.Executed, p.front.CallsMade()
 	}
 	return status
 }

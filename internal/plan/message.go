@@ -77,6 +77,7 @@ type CatalogVersion struct {
 type NodeReport struct {
 	Local
 	Entry, Imported demand.Trend
+	Calls           *Calls        `cbor:",omitempty"`
 	Remaining       time.Duration `cbor:",omitempty"` // until an Arriving copy is predicted to be whole
 	Refusal         string        // why it turned down the last fetch, if that was recent
 	ScaleOut        *ScaleOut     // echoed, so that it outlives the planner, and ends on no older report
@@ -132,6 +133,7 @@ type Local struct {
 	// Requests since the node started, from clients and from other sites.
 	// Refused ones count too.
 	Entered, FromOtherSites uint64
+	CallCounts              CallCounts `cbor:"-"`
 }
 
 // Orders are a planner's wishes for one node.

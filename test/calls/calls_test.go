@@ -151,3 +151,29 @@ func TestCallersFinishTheirWorkAsTheirNodesStop(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsOfOneInstancesRequestsAreNotMixedUp(t *testing.T) {
+	inBothRuntimes(t, []int{2}, func(t *testing.T, s *shop) {
+		checkout := s.function("checkout", "pricing")
+		checkout.Concurrency, checkout.Quota, checkout.Priority = 8, 1, 7
+		s.deploy(s.function("pricing"))
+		s.deploy(checkout)
+		for name, forward := range map[string]string{"silent": "", "forwarding": "&forward=1"} {
+			together, answers := s.newStop(name), map[string]<-chan *link{}
+			for i := range checkout.Concurrency {
+				trace := strings.Repeat(strconv.Itoa(i+1), len(traceID))
+				answers[trace] = s.askLater("checkout", "to=pricing&first="+together.url+forward, traced(trace))
+				await(t, "a request", together.arrived)
+			}
+			together.open()
+			for trace, answer := range answers {
+				got := s.expect(await(t, "an answer", answer), "checkout pricing").Next.Header
+				// A Go function's context tells. Of a server that passes nothing on, the node cannot know.
+				mayLack := s.language == "node" && forward == "" && got["traceparent"] == ""
+				if !strings.Contains(got["traceparent"], trace) && !mayLack || got["forktree-priority"] != "7" {
+					t.Errorf("the call of trace %s got %v", trace, got)
+				}
+			}
+		}
+	})
+}

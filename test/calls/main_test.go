@@ -60,7 +60,7 @@ func (l *link) path() string {
 // A shop is a cluster, and a host that its functions can be told to wait for.
 type shop struct {
 	*local.Cluster
-	t        *testing.T
+	t        testing.TB
 	language string
 	host     *httptest.Server
 	paths    *http.ServeMux
@@ -76,7 +76,7 @@ func inBothRuntimes(t *testing.T, sites []int, test func(t *testing.T, s *shop))
 	}
 }
 
-func newShop(t *testing.T, language string, sites []int) *shop {
+func newShop(t testing.TB, language string, sites []int) *shop {
 	if language == "node" {
 		processtest.Need(t, "shop-node")
 	}

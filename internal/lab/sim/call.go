@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"maps"
+
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/chain"
 )
 
@@ -10,10 +13,17 @@ import (
 func (l *lane) callNext() bool {
 	n, callees := l.pool.node, l.pool.fn.callees
 	if l.job == nil || l.outcome != answered || l.calls == len(callees) {
+		if l.job != nil {
+			l.pool.called.Answered++
+		}
 		return false
 	}
 	d := n.deployments[callees[l.calls]]
 	l.calls++
+	if l.pool.called.Made == nil {
+		l.pool.called.Made = map[string]uint64{}
+	}
+	l.pool.called.Made[d.fn.Name]++
 	call := n.spareBuyers.take()
 	*call = buyer{Arrival: scenario.Arrival{Function: d.fn.index, Site: n.site.index, Due: n.now - n.zero}, caller: l, sentAt: n.now}
 	call.overhead = n.Costs.GatewayCPU + n.compute(n.machine, n.Costs.GatewayCPU, messageWakes) + l.outboundTime()
@@ -46,4 +56,8 @@ func (l *lane) callEnded(call *buyer, r result) {
 	if !call.adrift {
 		n.spareBuyers = append(n.spareBuyers, call)
 	}
+}
+
+func (d *deployment) callCounts() plan.CallCounts {
+	return plan.CallCounts{Answered: d.called.Answered, Made: maps.Clone(d.called.Made)}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/instances"
@@ -24,6 +25,7 @@ type deployment struct {
 
 	router                  *route.Router
 	entered, fromOtherSites uint64
+	called                  plan.CallCounts
 	lastRequest             time.Duration
 
 	refusals fair.Limiter

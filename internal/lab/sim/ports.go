@@ -125,6 +125,7 @@ type poolPort struct{ *deployment }
 func (p poolPort) Status() rules.PoolStatus {
 	status := rules.PoolStatus{Local: p.core.Describe()}
 	status.Entered, status.FromOtherSites, status.Lost = p.entered, p.fromOtherSites, p.router.Lost(p.now)
+	status.CallCounts = p.callCounts()
 	if p.spare != nil {
 		status.Spares = 1
 	}

@@ -81,6 +81,7 @@ func (a *Agent) SetFleet(fleet *plan.Fleet) {
 // SetFunctions replaces the deployed functions. Their order must be stable.
 func (a *Agent) SetFunctions(functions []*plan.Function) {
 	before := a.functions
+	functions = plan.LendPriorities(functions)
 	a.functions, a.byName = functions, make(map[string]*plan.Function, len(functions))
 	for _, fn := range functions {
 		a.byName[fn.Name] = fn

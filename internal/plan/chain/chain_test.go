@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -57,5 +58,14 @@ func TestNoFunctionIsUpstreamOfItsOwnCycle(t *testing.T) {
 		if got := g.Upstream(function); !slices.Equal(got, want) {
 			t.Errorf("upstream of %s: got %v, want %v", function, got, want)
 		}
+	}
+}
+
+func TestAFunctionHasThePriorityOfWhateverCanReachIt(t *testing.T) {
+	g := Graph{"checkout": {"pricing", "fraud"}, "pricing": {"rates"}, "rates": {"pricing"}, "report": {"rates", "pdf"}}
+	own := map[string]int{"checkout": 10, "fraud": 20, "report": -1, "pdf": -5}
+	got := g.Priorities(func(function string) int { return own[function] })
+	if want := (map[string]int{"pricing": 10, "rates": 10, "pdf": -1}); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

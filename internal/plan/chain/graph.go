@@ -24,3 +24,22 @@ func (g Graph) Upstream(function string) (callers []string) {
 	slices.Sort(callers)
 	return callers
 }
+
+// Priorities returns, for each function that needs more than its own, the highest priority of those that can reach it.
+// Otherwise a checkout could take the room of the pricing that it waits for.
+func (g Graph) Priorities(own func(function string) int) map[string]int {
+	raised := map[string]int{}
+	var lend func(caller string, priority int)
+	lend = func(caller string, priority int) {
+		for _, callee := range g[caller] {
+			if has, lent := raised[callee]; priority > own(callee) && (!lent || priority > has) {
+				raised[callee] = priority
+				lend(callee, priority)
+			}
+		}
+	}
+	for caller := range g {
+		lend(caller, own(caller))
+	}
+	return raised
+}

@@ -28,6 +28,7 @@ func New() *Planner { return &Planner{states: map[string]*function{}} }
 
 type function struct {
 	entry, imported demand.Meter
+	calls           callMeters
 	refusal         string
 	refusedUntil    time.Duration
 	order           plan.Order // the last one
@@ -73,6 +74,7 @@ func (p *Planner) Step(v plan.View, seen plan.Observation) Output {
 			Local:     local,
 			Entry:     f.entry.Observe(now, local.Entered),
 			Imported:  f.imported.Observe(now, local.FromOtherSites),
+			Calls:     f.calls.observe(now, local.CallCounts),
 			HoldOrder: v.Hold(local.Function).Order,
 			Keep:      p.promise(v, local.Function),
 			Remaining: p.followCopy(v, f, local),

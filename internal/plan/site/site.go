@@ -103,6 +103,7 @@ func (p *Planner) Step(in Input) Output {
 	for i, fn := range in.Functions {
 		surveys[i] = st.survey(fn)
 	}
+	followCallers(surveys)
 	byPriority := slices.SortedStableFunc(slices.Values(surveys), func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
 	st.divideRoom(byPriority)
 	for _, s := range byPriority {

@@ -25,10 +25,11 @@ type function struct {
 	calmService   time.Duration
 	steady        demand.Steady
 	foresight     demand.Foresight
-	runnable      map[string]estimate // by node; see weighCores
-	keptUpAt      time.Duration       // when the ready instances last sufficed
-	calmCoresEach float64             // coresEach, while cores were idle
-	sized         bool                // by this planner, at least once
+	fanOuts       map[string]demand.FanOut // by callee
+	runnable      map[string]estimate      // by node; see weighCores
+	keptUpAt      time.Duration            // when the ready instances last sufficed
+	calmCoresEach float64                  // coresEach, while cores were idle
+	sized         bool                     // by this planner, at least once
 	activeAt      time.Duration
 	quietAt       time.Duration // when requests last came slower than tuning.SustainedRate
 
@@ -69,6 +70,7 @@ type survey struct {
 	members []*surveyed // the nodes that know the function
 
 	entry, imported demand.Trend
+	followsCallers  bool
 	service         time.Duration
 	timed           bool    // service was measured in this site
 	claimed, open   float64 // see plan.Local

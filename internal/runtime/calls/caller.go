@@ -59,13 +59,13 @@ type Origin struct {
 // A Request is one that may make calls. Its methods do nothing if it is nil.
 type Request struct {
 	Origin
-	caller    *Caller
-	id        []byte
-	sample    bool
-	inherited timedTerms // zero unless it is a call itself
-	began     time.Time
-	untimed   bool
-	ended     atomic.Bool
+	caller      *Caller
+	id          []byte
+	sample      bool
+	inherited   timedTerms // zero unless it is a call itself
+	began       time.Time
+	untimed     bool
+	endedInTime bool
 }
 
 // Expect describes an encoded request that the instance is about to get. The caller may be nil, and so is the result then.
@@ -74,7 +74,7 @@ func (c *Caller) Expect(ctx context.Context, encoded []byte) *Request {
 		return nil
 	}
 	field := func(name string) []byte { return bytes.Clone(abi.RequestField(encoded, []byte(name))) }
-	r := &Request{caller: c, id: field(RequestIDHeader), sample: field(abi.SampleHeader) != nil, Origin: Origin{
+	r := &Request{caller: c, id: field(abi.RequestIDHeader), sample: field(abi.SampleHeader) != nil, Origin: Origin{
 		Traceparent: field("Traceparent"), Tracestate: field("Tracestate"),
 		ClientKey: field(ClientKeyHeader), ClientAddr: field(abi.ClientAddrHeader),
 	}}
@@ -117,7 +117,7 @@ func (r *Request) End() {
 	r.caller.mu.Lock()
 	defer r.caller.mu.Unlock()
 	if at := slices.Index(r.caller.open, r); at >= 0 {
-		r.ended.Store(r.terms(time.Now(), 0).Left > 0)
+		r.endedInTime = r.terms(time.Now(), 0).Left > 0
 		r.caller.open = slices.Delete(r.caller.open, at, at+1)
 	}
 }
@@ -227,7 +227,11 @@ func (c Call) ForRequest() bool { return c.last != nil && !c.Terms.Starting }
 
 // Abandoned is for when the call's time is up. It reports whether the request that made it has run out of time,
 // where it might have been answered and left the call to finish.
-func (c Call) Abandoned() bool { return c.last != nil && !c.last.untimed && !c.last.ended.Load() }
+func (c Call) Abandoned() bool {
+	c.caller.mu.Lock()
+	defer c.caller.mu.Unlock()
+	return c.last != nil && !c.last.untimed && !c.last.endedInTime
+}
 
 // End says that the call has had its answer.
 func (c Call) End() { c.caller.calling.Add(-1) }

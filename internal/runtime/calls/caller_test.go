@@ -30,7 +30,7 @@ func begin(ctx context.Context, c *Caller, header http.Header) *Request {
 }
 
 func clients(id string) http.Header {
-	return http.Header{RequestIDHeader: {id}, "Traceparent": {traceparent(id, "0")}}
+	return http.Header{abi.RequestIDHeader: {id}, "Traceparent": {traceparent(id, "0")}}
 }
 
 func TestACallTakesWhatCanBeKnownOfItsRequest(t *testing.T) {

@@ -19,11 +19,8 @@ const (
 	startingHeader = "Forktree-Caller-Starting"
 )
 
-// The gateway writes these on any request.
-const (
-	RequestIDHeader = "Forktree-Request-Id"
-	ClientKeyHeader = "Forktree-Client-Key"
-)
+// ClientKeyHeader says whose share a request counts against, if not that of its address.
+const ClientKeyHeader = "Forktree-Client-Key"
 
 // AddTerms writes a call's terms into its request.
 func AddTerms(request *abi.Builder, caller string, t chain.Terms) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/netip"
 	"strconv"
@@ -48,16 +49,36 @@ func (f *Function) handleCall(x *Exchange, uri, host string, id abi.Field) {
 		clues.Depth, _ = strconv.Atoi(string(depth)) // what is no number says nothing
 	}
 	var priority *int
-	if own := f.gateway.directory.Load().functions[x.from.Caller.Function]; own != nil {
-		priority = &own.spec.Load().Priority
+	caller := f.gateway.directory.Load().functions[x.from.Caller.Function]
+	if caller != nil {
+		priority = &caller.spec.Load().Priority
 	}
 	made := x.from.Caller.BeginCall(clues, priority)
+	if caller != nil && made.ForRequest() {
+		caller.countCall(x.from.Callee)
+	}
 	x.call = &made
 	defer func() {
 		x.call = nil
 		made.End()
 	}()
 	f.handle(x, uri, host, id)
+}
+
+func (f *Function) countCall(callee string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.callsMade == nil {
+		f.callsMade = map[string]uint64{}
+	}
+	f.callsMade[callee]++
+}
+
+// CallsMade counts, by callee, the calls that the function's instances on this node have made for their requests.
+func (f *Function) CallsMade() map[string]uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return maps.Clone(f.callsMade)
 }
 
 // admitCall returns how long a call may take to find an instance.

@@ -104,6 +104,7 @@ type Function struct {
 	mu              sync.Mutex
 	router          *route.Router
 	rates, refusals fair.Limiter
+	callsMade       map[string]uint64 // by callee
 }
 
 // Add starts serving a function. rank is the node's place in its site. Only one

@@ -8,7 +8,6 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/route"
-	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/hop"
 	"github.com/forktree/forktree/internal/sys/panics"
@@ -17,7 +16,7 @@ import (
 
 const (
 	ownHeaders      = "Forktree" // the first word of their names
-	requestIDHeader = calls.RequestIDHeader
+	requestIDHeader = abi.RequestIDHeader
 	snapshotHeader  = "Forktree-Snapshot"
 	// InstanceHeader is on every answer of a function's, and on none of the platform's own.
 	InstanceHeader = "Forktree-Instance"
