@@ -248,8 +248,10 @@ type SiteSummary struct {
 	Checking     bool   `cbor:",omitempty"` // some node is
 	Lost         bool   `cbor:",omitempty"` // some node is
 
-	Entry     demand.Trend
-	Sustained bool // requests have kept coming for a good while
+	Entry demand.Trend
+	// Awaited is the part of Entry that is calls yet to be made. It needs instances, but no route.
+	Awaited   demand.Trend `cbor:",omitzero"`
+	Sustained bool         // requests have kept coming for a good while
 	// Now, and before images began to move; 0 if unknown.
 	Service, CalmService time.Duration
 

@@ -40,5 +40,5 @@ func (f *FanOut) Unmade(offered, made Trend) Trend {
 	if due.Once <= made.Once {
 		return Trend{}
 	}
-	return Trend{due.Once - made.Once, due.Twice - made.Twice}
+	return due.Sub(made)
 }

@@ -32,6 +32,9 @@ func (t Trend) Add(other Trend) Trend {
 	return Trend{t.Once + other.Once, t.Twice + other.Twice}
 }
 
+// Sub undoes Add.
+func (t Trend) Sub(part Trend) Trend { return Trend{t.Once - part.Once, t.Twice - part.Twice} }
+
 // measuredSlope is the rise in requests a second each second, and the standard
 // deviation that it would have if the rate were steady.
 func (t Trend) measuredSlope() (slope, deviation float64) { return t.slopeOver(smoothing.Seconds()) }

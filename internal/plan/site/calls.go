@@ -25,7 +25,7 @@ func followCallers(surveys []*survey) {
 			}
 		}
 		if expected.Forecast(demand.NearFuture) > s.entry.Forecast(demand.NearFuture) {
-			s.entry, s.followsCallers, s.activeAt = expected, true, s.Now
+			s.entry, s.awaited, s.activeAt = expected, expected.Sub(s.entry), s.Now
 		}
 	}
 	for _, s := range surveys {
@@ -38,7 +38,7 @@ func followCallers(surveys []*survey) {
 func (s *survey) unmadeCalls(callee string) demand.Trend {
 	var answered, made demand.Trend
 	offered := s.entry.Add(s.imported)
-	growing := offered.Slope() > 0 || s.followsCallers
+	growing := offered.Slope() > 0 || s.awaited.Active()
 	for _, n := range s.members {
 		if n.Calls != nil {
 			answered, made = answered.Add(n.Calls.Answered), made.Add(n.Calls.Made[callee])

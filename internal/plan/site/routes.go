@@ -18,7 +18,7 @@ const keptForOthers = 2
 func (s *survey) routes() *route.Table {
 	t := &route.Table{Sites: s.plan.Spill, Expecting: s.plan.Expecting, Export: 1, Senders: s.Fleet.Size()}
 	t.Planned = slices.ContainsFunc(t.Sites, func(site route.Site) bool { return site.Weight > route.Standby })
-	excess, spare := s.entry.Forecast(0)*s.service.Seconds(), 0.0
+	excess, spare := s.entry.Sub(s.awaited).Forecast(0)*s.service.Seconds(), 0.0
 	// A request sent to a node without instances makes it fork one, so such nodes
 	// are offered only if there are no others.
 	running := s.total(func(n *surveyed) int { return n.Ready })

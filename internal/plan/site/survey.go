@@ -70,7 +70,7 @@ type survey struct {
 	members []*surveyed // the nodes that know the function
 
 	entry, imported demand.Trend
-	followsCallers  bool
+	awaited         demand.Trend // see plan.SiteSummary
 	service         time.Duration
 	timed           bool    // service was measured in this site
 	claimed, open   float64 // see plan.Local
@@ -249,7 +249,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 
 func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
-		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Own: s.own, Want: s.want, Lookahead: s.lookahead,
+		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Awaited: s.awaited, Own: s.own, Want: s.want, Lookahead: s.lookahead,
 		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
