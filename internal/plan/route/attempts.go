@@ -34,6 +34,7 @@ const (
 type Attempts struct {
 	Origin     Origin
 	Repeatable bool
+	Call       bool // as in Question
 
 	made int
 	ran  bool // perhaps
@@ -54,7 +55,7 @@ func (r *Router) Place(now time.Duration, a *Attempts, here Prospect, budget tim
 		here.Wait = pool.Never
 	}
 	choice := r.Choose(now, Question{
-		Origin: a.Origin, Budget: budget, Wait: here.Wait, Service: here.Service, Doubt: here.Doubt,
+		Origin: a.Origin, Call: a.Call, Budget: budget, Wait: here.Wait, Service: here.Service, Doubt: here.Doubt,
 		Standing: here.Standing, Stranded: here.Stranded || a.rerouted && here.Standing, Grows: here.Grows,
 	})
 	switch {

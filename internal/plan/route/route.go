@@ -96,6 +96,9 @@ type Question struct {
 	Budget  time.Duration // until the answer must leave this node
 	Wait    time.Duration // in this node's queue
 	Service time.Duration
+	// Call says that another function waits for it. That has already spent time and done work, and may make
+	// more calls. So it leaves the site only for a shorter wait, and is not refused while it has time.
+	Call bool
 	// See pool.Sizer.
 	Standing, Stranded, Grows bool
 	Doubt                     time.Duration
@@ -275,7 +278,7 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	}
 	// Load that the site cannot take has to travel anyway, and making it queue
 	// here for a round trip first would slow every other request as well.
-	export := q.Origin == Client && r.random.Float64() < r.table.Export
+	export := q.Origin == Client && !q.Call && r.random.Float64() < r.table.Export
 	if export {
 		// Nor does it pay the toll, unless the lead has found no room for it.
 		var waived time.Duration
@@ -310,7 +313,7 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	// Long requests may have spoken for all of this node's lanes before any of them is overdue.
 	awaited := q.Wait >= pool.Never && r.table.SlowRequests && r.table.NextInstance > 0 && r.table.NextInstance < q.Budget/2
 	hopeful := awaited || r.table.Expecting || r.connecting() || vacant || untried || q.Standing && r.HasSpare()
-	if best.Verdict == Refuse && q.Origin == Client && hopeful {
+	if best.Verdict == Refuse && q.Origin == Client && (hopeful || q.Call) {
 		best.Verdict = Park
 	}
 	return best

@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
@@ -20,7 +21,8 @@ func (f *Function) place(
 	ctx context.Context, dst []byte, request exchange.Request, origin route.Origin, due time.Time, repeatable bool,
 ) (dispatch.Answer, *problem) {
 	worst, client := overloaded, clientOf(request.Head)
-	attempts := route.Attempts{Origin: origin, Repeatable: repeatable}
+	terms, _ := calls.TermsOf(ctx)
+	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Call: terms.Depth > 0}
 	for attempts.Begin() && !f.gateway.givenUp.Load() {
 		var answer dispatch.Answer
 		var trouble *problem
