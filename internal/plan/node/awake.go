@@ -13,8 +13,6 @@ import (
 const (
 	// roundTakes is how long it takes to wake them all.
 	roundTakes = time.Second
-	// fewestWoken at each observation costs little, and keeps a node with few functions wholly up to date.
-	fewestWoken = 8
 	// requestsLinger outlasts the gaps between requests after which the gateway does not announce the next.
 	requestsLinger = time.Second
 )
@@ -63,7 +61,7 @@ func (f *Function) touch() {
 // wakeInTurn wakes the sleepers whose turn has come since the last observation.
 func (n *Node) wakeInTurn() {
 	elapsed := min(n.now-n.wokenAt, roundTakes)
-	count := max(fewestWoken, 1+int(time.Duration(len(n.functions))*elapsed/roundTakes))
+	count := 1 + int(time.Duration(len(n.functions))*elapsed/roundTakes)
 	n.wokenAt = n.now
 	for goal := min(len(n.awake)+count, len(n.functions)); len(n.awake) < goal; n.next++ {
 		n.next %= len(n.functions)
