@@ -109,14 +109,14 @@ func TestStartsThatOutlastAScaleRequestAreKept(t *testing.T) {
 	const total = 12
 	for _, sites := range []string{"[4]", "[1, 1, 1]", "[2, 2]"} {
 		s := newColdShop(t, sites, 16, 1, 50*time.Second)
-		before, began := s.forks, s.now
+		before, began := s.countForks(), s.now
 		s.scale(&scaleRequest{fn: s.functions[0], instances: total, done: func(_ int, failure string) {
 			if took := s.now - began; took > 30*time.Second || !strings.Contains(failure, "11 are still starting") {
 				t.Errorf("in %s the request ended after %v with %q", sites, took, failure)
 			}
 		}}, forGood)
 		s.advance(s.now + 55*time.Second)
-		if started := s.forks - before; s.ready() != total || started != total-1 {
+		if started := s.countForks() - before; s.ready() != total || started != total-1 {
 			t.Errorf("in %s, %d are ready after %d starts", sites, s.ready(), started)
 		}
 	}
@@ -130,4 +130,11 @@ func (f *function) setMin(instances int) {
 	for n := range f.world.nodes {
 		n.syncCatalog()
 	}
+}
+
+func (w *world) countForks() (forks int) {
+	for _, m := range w.machines {
+		forks += m.forks
+	}
+	return forks
 }

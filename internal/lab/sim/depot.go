@@ -209,11 +209,13 @@ func (img *image) discard() {
 	img.lost = true
 	img.stopFetching()
 	n.images = slices.DeleteFunc(n.images, func(other *image) bool { return other == img })
-	for _, s := range slices.Clone(n.served) {
-		if s.stock == img {
-			s.end(source.NoSnapshot)
+	n.outside(func() {
+		for _, s := range slices.Clone(n.served) {
+			if s.stock == img {
+				s.end(source.NoSnapshot)
+			}
 		}
-	}
+	})
 	for _, in := range n.deployments[img.snapshot.fn.index].instances {
 		if in.image == img {
 			in.die("its image was lost", instanceFailed)

@@ -192,9 +192,11 @@ func (s *stream) hangUp() {
 	if s.role == source.Lazy {
 		n.slotsUsed--
 	}
-	if s.parent != nil && n.passes(n.machine, s.from) {
-		s.end(source.Crashed)
-	}
+	n.outside(func() {
+		if s.parent != nil && n.passes(n.machine, s.from) {
+			s.end(source.Crashed)
+		}
+	})
 }
 
 // flowing reports whether the child hears from the parent.

@@ -46,7 +46,7 @@ func (img *image) load() {
 		s.asks = append(s.asks, ask{run: run})
 	}
 	img.streams = append(img.streams, s)
-	img.node.beginFlow(s)
+	img.node.outside(func() { img.node.beginFlow(s) })
 }
 
 // beginFlow adds a stream to those that share the links and the cores.

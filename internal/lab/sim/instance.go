@@ -65,7 +65,7 @@ func (d *deployment) fork(source *instances.Source) {
 	d.core.Add(&in.Instance)
 	d.instances = append(d.instances, in)
 	wait, saved := d.wakeSpare(in.image)
-	d.admitInstance(d.fn)
+	d.countProcess(1)
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceStarted, Instance: in.id, Mode: in.mode})
 	if in.image == nil {
 		in.die("the image is gone", instanceFailed)

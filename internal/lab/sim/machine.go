@@ -57,6 +57,8 @@ type machine struct {
 	fenced, draining bool
 
 	staleHeat, slotsFilled int // faults in force
+	forks                  int
+	planningTime           time.Duration // of a core, in the scored window
 	sentBytes              float64
 }
 
@@ -97,6 +99,7 @@ func (w *world) layOut() error {
 		}
 		if i == 0 || !costs.SharedCores {
 			w.cores = append(w.cores, newProcessor(m.hardware, costs))
+			w.cores[len(w.cores)-1].luck = w.Scenario.Rand("hardware of " + m.name)
 		}
 		m.cores = w.cores[len(w.cores)-1]
 		m.site.machines, w.machines = append(m.site.machines, m), append(w.machines, m)

@@ -118,10 +118,8 @@ func (c *conn) accept() {
 
 func (c *conn) note(m *plan.Message) {
 	n, to := c.node, c.other.node
-	n.compute(n.machine, n.Costs.NoteCPU, 0)
-	c.send(n.Costs.NoteBytes, taskFunc(func() {
+	c.send(n.Costs.noteBytes(m), taskFunc(func() {
 		if c.other.hear() {
-			to.compute(to.machine, to.Costs.NoteCPU, 0)
 			to.receive(n.name, m)
 		}
 	}))

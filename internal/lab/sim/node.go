@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/instances"
@@ -25,6 +24,8 @@ const never = time.Duration(math.MaxInt64)
 type node struct {
 	*world
 	*machine
+	loop
+	batchMember
 	life   int // counts from 1 on each machine
 	born   time.Duration
 	random *rand.Rand
@@ -40,10 +41,6 @@ type node struct {
 
 	rules            *rules.Node
 	agent            *agent.Agent
-	timerAt          time.Duration
-	woken, stirred   bool
-	changedFunctions []*function // since the rules were last told
-	changedSnapshots []*snapshot
 	deployments      []*deployment // in the scenario's order
 	watches          []*watch
 	knownRequests    int // of the ledger's
@@ -74,7 +71,7 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	m.lives++
 	n := &node{
 		world: w, machine: m, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
-		timerAt: never, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode}, blanks: map[bool]*blanks{},
+		loop: loop{timerAt: never}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode}, blanks: map[bool]*blanks{},
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
 	if m.node, n.unconfirmed = n, unconfirmed; unconfirmed {
@@ -109,89 +106,6 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 func (n *node) age() time.Duration { return n.now - n.born }
 
 func (n *node) after(d time.Duration, f func()) { n.schedule(n.now+d, n, taskFunc(f)) }
-
-// wake asks for a report at once.
-func (n *node) wake() {
-	if !n.woken {
-		n.woken = true
-		n.after(0, func() {
-			n.woken = false
-			n.takeNews()
-			n.rules.Sync(n.age())
-			n.agent.Wake(n.age())
-			n.turn()
-		})
-	}
-}
-
-func (n *node) copiesChanged(s *snapshot) {
-	n.changedSnapshots = append(n.changedSnapshots, s)
-	n.wake()
-}
-
-// changed asks for a report on the function soon.
-func (d *deployment) changed() {
-	n := d.node
-	n.changedFunctions = append(n.changedFunctions, d.fn)
-	if !n.stirred {
-		n.stirred = true
-		n.after(0, func() {
-			n.stirred = false
-			n.agent.Stir(n.age())
-			n.turn()
-		})
-	}
-}
-
-func (n *node) takeNews() {
-	for _, f := range n.changedFunctions {
-		n.rules.Touch(f.Name)
-	}
-	for _, s := range n.changedSnapshots {
-		n.rules.TouchSnapshot(s.id)
-	}
-	n.changedFunctions, n.changedSnapshots = n.changedFunctions[:0], n.changedSnapshots[:0]
-}
-
-func (n *node) receive(from string, m *plan.Message) {
-	n.agent.Receive(n.age(), from, m)
-	n.turn()
-}
-
-// run is the node's timer.
-func (n *node) run() {
-	if n.now >= n.timerAt {
-		n.timerAt = never
-		n.turn()
-	}
-}
-
-// turn is the end of each pass through the node's loop.
-func (n *node) turn() {
-	n.takeNews()
-	n.rules.Tick(n.age())
-	actions := n.agent.Take()
-	for _, envelope := range actions.Send {
-		if n.overhear != nil {
-			n.overhear(n, envelope)
-		}
-		n.sendNote(envelope.To, envelope.Message)
-	}
-	if n.rules.Obey(n.age(), actions.Orders) {
-		n.open = !n.closing
-	}
-	for _, e := range actions.Events {
-		n.log(e)
-	}
-	if len(actions.TestSpeed) > 0 {
-		n.testSpeed(actions.TestSpeed)
-	}
-	n.checkWatches()
-	if due := n.born + n.rules.Due(); due < n.timerAt {
-		n.timerAt = due
-		n.schedule(due, n, n)
-	}
-}
 
 // syncCatalog takes in what the ledger holds now.
 func (n *node) syncCatalog() {

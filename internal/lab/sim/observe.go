@@ -18,10 +18,12 @@ type loggedEvent struct {
 }
 
 func (n *node) log(e event.Event) {
-	n.events = append(n.events, loggedEvent{e, n.now, n.machine})
-	if e.ScaleOut != "" {
-		n.followScaleOut(e)
-	}
+	n.outside(func() {
+		n.events = append(n.events, loggedEvent{e, n.now, n.machine})
+		if e.ScaleOut != "" {
+			n.followScaleOut(e)
+		}
+	})
 }
 
 func (n *node) logAbout(s *snapshot, e event.Event) {
@@ -152,7 +154,17 @@ func (w *world) report() *report.Report {
 			}
 		}
 	}
+	o.Notes = append(o.Notes, w.describePlanning())
 	return report.Build(w.Scenario, w.tally, o)
+}
+
+func (w *world) describePlanning() string {
+	var shares []float64
+	for _, m := range w.machines {
+		shares = append(shares, 100*float64(m.planningTime)/float64(w.Scenario.Score.To-w.Scenario.Score.From))
+	}
+	slices.Sort(shares)
+	return fmt.Sprintf("planning took %.1f%% of a core on the median node, and %.0f%% on the busiest", shares[len(shares)/2], slices.Max(shares))
 }
 
 func (w *world) publishes(f *function) map[int]report.PublishObservation {

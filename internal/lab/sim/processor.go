@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -33,6 +34,7 @@ type processor struct {
 	resource
 	count, background float64 // cores; the latter on an idle machine
 	idleWake          time.Duration
+	luck              *rand.Rand
 
 	// Of the last crowdWindow.
 	load float64       // from 0 to 1
@@ -76,8 +78,8 @@ func (w *world) occupy(p *processor, work time.Duration, wakes int) time.Duratio
 		p.takeLoad(w.now, &w.Costs)
 	}
 	wait := p.queue(w.now, work.Seconds()*(1-w.Costs.WakeShare*p.load)) + time.Duration(wakes)*p.wake
-	if p.idleWake > 0 && w.luck.Float64() < float64(wakes)*(1-p.load)*float64(p.idleWake)/float64(hostStall) {
-		wait += time.Duration(w.luck.ExpFloat64() * float64(hostStall))
+	if p.idleWake > 0 && p.luck.Float64() < float64(wakes)*(1-p.load)*float64(p.idleWake)/float64(hostStall) {
+		wait += time.Duration(p.luck.ExpFloat64() * float64(hostStall))
 	}
 	return wait
 }

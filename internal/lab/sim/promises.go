@@ -29,10 +29,14 @@ func (w *world) checkRefusal(b *buyer) {
 	}
 }
 
-func (w *world) admitInstance(f *function) {
-	if f.countInstances(w.now-w.zero, 1); f.live > f.Quota {
-		w.broke(&w.seen.Promises.Quota, "%s has %d instances, and a quota of %d", f.Name, f.live, f.Quota)
-	}
+func (d *deployment) countProcess(change int) {
+	d.outside(func() {
+		f := d.fn
+		f.countInstances(d.now-d.zero, change)
+		if change > 0 && f.live > f.Quota {
+			d.broke(&d.seen.Promises.Quota, "%s has %d instances, and a quota of %d", f.Name, f.live, f.Quota)
+		}
+	})
 }
 
 func (f *function) countInstances(at time.Duration, change int) {

@@ -1,11 +1,9 @@
-// Package sim plays a scenario on a simulated fleet, on one thread and with no
-// clock but its own, so that a seed always gives the same report.
+// Package sim plays a scenario on a simulated fleet, with no clock but its own, so that a seed always gives the same report.
 //
-// Every decision is made by the product's own code, from package plan and those
-// below it. What carries decisions out (a node's loop, its gateway, pools, mesh
-// and depot, and the catalog) is modelled here, each in a file that names the
-// package it mirrors. Requests are simulated one by one, and images as fluid
-// streams that share links and cores. Costs holds all that is assumed of speed.
+// The product's own code makes the decisions of planners, nodes, pools and routers: see package plan and those below it.
+// What carries them out (processes, the mesh, the depot and the catalog) is modelled here, each in a file that names the
+// package it mirrors. Requests are simulated one by one, and images as fluid streams that share links and cores.
+// Costs holds all that is assumed of speed.
 package sim
 
 import (
@@ -13,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -43,6 +40,7 @@ type Options struct {
 type world struct {
 	Options
 	clock
+	batching
 	zero time.Duration // the scenario's second 0; far ahead during set-up
 
 	fleet      *plan.Fleet
@@ -61,8 +59,6 @@ type world struct {
 	flows        []*stream
 	flowing      bool
 	claims       []*claim
-	luck         *rand.Rand // for the hardware
-	forks        int
 	spareBuyers  spares[buyer]
 	spareVisits  spares[visit]
 
@@ -103,7 +99,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 
 func newWorld(o Options) *world {
 	return &world{
-		Options: o, zero: forGood, luck: o.Scenario.Rand("hardware"), tally: report.NewTally(o.Scenario),
+		Options: o, zero: forGood, batching: batchingFor(o), tally: report.NewTally(o.Scenario),
 		named: map[string]*machine{}, snapshotOf: map[string]*snapshot{},
 	}
 }
@@ -172,21 +168,10 @@ func (w *world) setUp(ctx context.Context) error {
 	w.stageAll()
 	w.advance(ordersPatience)
 
-	for i, nodes := range w.Policy.Start(w.Scenario, publishers) {
-		if len(nodes) == 0 {
-			continue
-		}
-		var err error
-		request := &scaleRequest{fn: w.functions[i], instances: len(nodes), nodes: nodes, done: func(ready int, failure string) {
-			if failure != "" {
-				err = fmt.Errorf("only %d of the %d starting instances of %s became ready: %s", ready, len(nodes), w.functions[i].Name, failure)
-			}
-		}}
-		w.scale(request, forGood)
-		if w.await(ctx, 2*scaleLimit, func() bool { return request.ended }); err != nil {
-			return err
-		}
+	if err := w.startInstances(ctx, publishers); err != nil {
+		return err
 	}
+
 	changed, quiet, patience := w.now, rightsQuiet, rightsPatience
 	if w.Standby == policy.StandbyOn {
 		quiet, patience = policy.StandbyQuiet, policy.StandbyPatience
@@ -204,6 +189,25 @@ func (w *world) setUp(ctx context.Context) error {
 		w.note("rights or images were still moving after %v with no load", patience)
 	}
 	return ctx.Err()
+}
+
+func (w *world) startInstances(ctx context.Context, publishers [][]string) (err error) {
+	open := 0
+	for i, nodes := range w.Policy.Start(w.Scenario, publishers) {
+		if len(nodes) == 0 {
+			continue
+		}
+		f := w.functions[i]
+		open++
+		w.scale(&scaleRequest{fn: f, instances: len(nodes), nodes: nodes, done: func(ready int, failure string) {
+			open--
+			if failure != "" {
+				err = fmt.Errorf("only %d of the %d starting instances of %s became ready: %s", ready, len(nodes), f.Name, failure)
+			}
+		}}, forGood)
+	}
+	w.await(ctx, 2*scaleLimit, func() bool { return open == 0 })
+	return err
 }
 
 // deployAll gives each function a different first publisher, which gets all its rights.

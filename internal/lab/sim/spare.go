@@ -24,7 +24,7 @@ func (d *deployment) tendSpare() {
 	if d.spare == nil && img != nil && d.spares < d.room.Free {
 		d.spare = &spare{img, d.now, d.now + d.cloneTime() - d.fn.costs.Wake}
 		d.spares++
-		d.admitInstance(d.fn)
+		d.countProcess(1)
 	}
 }
 
@@ -32,7 +32,7 @@ func (d *deployment) dropSpare() {
 	if d.spare != nil {
 		d.spare = nil
 		d.spares--
-		d.fn.countInstances(d.now-d.zero, -1)
+		d.countProcess(-1)
 	}
 }
 

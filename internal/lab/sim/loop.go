@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agent"
+)
+
+// A loop is the one thread on which a node plans. A turn takes processor time for each message that it reads or
+// writes. The messages that it writes leave when it ends, and those that come meanwhile wait for the next.
+type loop struct {
+	inbox            []letter
+	woken, stirred   bool
+	changedFunctions []*function
+	changedSnapshots []*snapshot
+
+	timerAt, busyUntil time.Duration
+	actions            agent.Actions // of the turn that is under way
+}
+
+// inboxSize is package node's.
+const inboxSize = 1024
+
+type letter struct {
+	from    string
+	message *plan.Message
+}
+
+// wake asks for a report at once.
+func (n *node) wake() {
+	n.woken = true
+	n.turnBy(n.now)
+}
+
+func (n *node) copiesChanged(s *snapshot) {
+	n.changedSnapshots = append(n.changedSnapshots, s)
+	n.wake()
+}
+
+// changed asks for a report on the function soon.
+func (d *deployment) changed() {
+	d.changedFunctions, d.stirred = append(d.changedFunctions, d.fn), true
+	d.turnBy(d.now)
+}
+
+func (n *node) receive(from string, m *plan.Message) {
+	if len(n.inbox) < inboxSize {
+		n.inbox = append(n.inbox, letter{from, m})
+	}
+	n.turn()
+}
+
+func (n *node) turnBy(at time.Duration) {
+	if at = max(at, n.busyUntil); at < n.timerAt {
+		n.timerAt = at
+		n.schedule(at, n, n)
+	}
+}
+
+// run is the node's timer.
+func (n *node) run() {
+	if n.now >= n.timerAt {
+		n.timerAt = never
+		n.turn()
+	}
+}
+
+// turn makes a pass through the loop as soon as that is free.
+func (n *node) turn() {
+	switch {
+	case n.now < n.busyUntil:
+		n.turnBy(n.busyUntil)
+	case n.batchEvery > 0:
+		n.joinBatch()
+	default:
+		n.decide()
+		n.endTurn()
+	}
+}
+
+// decide is the part of a turn that runs the product's code.
+func (n *node) decide() {
+	now := n.age()
+	for _, l := range n.inbox {
+		n.agent.Receive(now, l.from, l.message)
+	}
+	n.takeNews()
+	if n.woken {
+		n.woken = false
+		n.rules.Sync(now)
+		n.agent.Wake(now)
+	}
+	if n.stirred {
+		n.stirred = false
+		n.agent.Stir(now)
+	}
+	n.rules.Tick(now)
+	n.actions = n.agent.Take()
+	if n.rules.Obey(now, n.actions.Orders) {
+		n.open = !n.closing
+	}
+}
+
+func (n *node) takeNews() {
+	for _, f := range n.changedFunctions {
+		n.rules.Touch(f.Name)
+	}
+	for _, s := range n.changedSnapshots {
+		n.rules.TouchSnapshot(s.id)
+	}
+	n.changedFunctions, n.changedSnapshots = n.changedFunctions[:0], n.changedSnapshots[:0]
+}
+
+func (n *node) endTurn() {
+	actions := n.actions
+	n.chargeTurn()
+	clear(n.inbox)
+	n.inbox, n.actions = n.inbox[:0], agent.Actions{}
+	if len(actions.Send) > 0 {
+		n.after(n.busyUntil-n.now, func() { n.send(actions.Send) })
+	}
+	for _, e := range actions.Events {
+		n.log(e)
+	}
+	if len(actions.TestSpeed) > 0 {
+		n.testSpeed(actions.TestSpeed)
+	}
+	n.checkWatches()
+	n.turnBy(n.born + n.rules.Due())
+}
+
+// chargeTurn does not make the loop queue behind requests, since the kernel gives its thread a share of the cores.
+func (n *node) chargeTurn() {
+	var work time.Duration
+	for _, l := range n.inbox {
+		work += n.Costs.noteCPU(l.message)
+	}
+	for _, envelope := range n.actions.Send {
+		work += n.Costs.noteCPU(envelope.Message)
+	}
+	if work == 0 {
+		return
+	}
+	n.compute(n.machine, work, 0)
+	n.busyUntil = n.now + n.hardware.slowed(work) + n.machine.cores.wake
+	if n.Scenario.Score.Contains(n.now - n.zero) {
+		n.planningTime += n.hardware.slowed(work)
+	}
+}
+
+func (n *node) send(envelopes []agent.Envelope) {
+	for _, envelope := range envelopes {
+		if n.overhear != nil {
+			n.overhear(n, envelope)
+		}
+		n.sendNote(envelope.To, envelope.Message)
+	}
+}
+
+func (c *Costs) noteCPU(m *plan.Message) time.Duration {
+	return c.NoteCPU + time.Duration(entries(m))*c.EntryCPU
+}
+
+func (c *Costs) noteBytes(m *plan.Message) float64 {
+	return c.NoteBytes + float64(entries(m))*c.EntryBytes
+}
+
+// entries counts the functions that a message is about.
+func entries(m *plan.Message) int {
+	switch {
+	case m.Report != nil:
+		return len(m.Report.Functions)
+	case m.Orders != nil:
+		return len(m.Orders.Functions)
+	case m.SiteReport != nil:
+		return len(m.SiteReport.Functions)
+	case m.Plan != nil:
+		return len(m.Plan.Functions)
+	case m.Relayed != nil:
+		return entries(m.Relayed.Message)
+	}
+	return 0
+}
