@@ -14,8 +14,8 @@ import (
 const (
 	// batchEvery delays a turn by half as long on average, which is small beside the planning period.
 	batchEvery = 2 * time.Millisecond
-	// batchFrom is the nodes, times the functions, from which batches are large enough to pay.
-	batchFrom = 4096
+	// largeFleet is the nodes, times the functions, from which batches are large enough to pay.
+	largeFleet = 4096
 )
 
 // batching is a world's part in that.
@@ -28,11 +28,16 @@ type batching struct {
 // batchMember is a node's.
 type batchMember struct {
 	inBatch bool
+	landing []*stream
 	putOff  []func()
 }
 
+func (o Options) large() bool {
+	return len(o.Scenario.Fleet.Nodes())*len(o.Scenario.Functions) >= largeFleet
+}
+
 func batchingFor(o Options) batching {
-	if o.Costs.SharedCores || len(o.Scenario.Fleet.Nodes())*len(o.Scenario.Functions) < batchFrom {
+	if o.Costs.SharedCores || !o.large() {
 		return batching{}
 	}
 	return batching{batchEvery: batchEvery}
@@ -83,23 +88,41 @@ func (w *world) runBatch() {
 		}
 	}
 	w.batch = nil
-	w.decideTogether(running)
+	w.together(running, (*node).decide)
 	for _, n := range running {
-		for _, change := range n.putOff {
-			change()
-		}
-		n.putOff = nil
 		n.endTurn()
 	}
 }
 
-func (w *world) decideTogether(nodes []*node) {
+// landTogether has each node take in what its streams have brought.
+func (w *world) landTogether() {
+	var nodes []*node
+	for _, s := range w.flows {
+		if !s.canLand() {
+			continue
+		}
+		n := s.image.node
+		if len(n.landing) == 0 {
+			nodes = append(nodes, n)
+		}
+		n.landing = append(n.landing, s)
+	}
+	w.together(nodes, func(n *node) {
+		for _, s := range n.landing {
+			s.land()
+		}
+		n.landing = n.landing[:0]
+	})
+}
+
+// together has nodes decide side by side, and then makes the changes that they have put off.
+func (w *world) together(nodes []*node, decide func(*node)) {
 	const mostThreads = 8 // one planner's turn is as long as an eighth of a batch
 	var threads sync.WaitGroup
 	var taken atomic.Int64
 	work := func() {
 		for i := int(taken.Add(1)); i <= len(nodes); i = int(taken.Add(1)) {
-			nodes[i-1].decide()
+			decide(nodes[i-1])
 		}
 	}
 	w.deciding = true
@@ -109,4 +132,10 @@ func (w *world) decideTogether(nodes []*node) {
 	work()
 	threads.Wait()
 	w.deciding = false
+	for _, n := range nodes {
+		for _, change := range n.putOff {
+			change()
+		}
+		n.putOff = nil
+	}
 }

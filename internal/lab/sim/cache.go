@@ -45,6 +45,10 @@ func (p depotPort) Cache(r *rules.Revision, feed source.Feed, displace []string)
 	img := &image{node: p.node, snapshot: s, began: p.now, have: source.NewSet(s.runs), purpose: rules.Standby}
 	img.threads.perSecond, img.pace.perSecond = 1, standbyPace*s.wireBytes/s.memoryBytes
 	p.cached, p.caching = kept, img
+	if p.copiesQuickly() {
+		img.copyQuickly()
+		return nil
+	}
 	if !p.hasWhole(s) {
 		img.download(feed)
 		return nil

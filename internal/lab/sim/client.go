@@ -139,6 +139,9 @@ func (w *world) attemptEnded(b *buyer, r result) {
 		r = late
 	}
 	f.stepAt(b.Due, b.Site).results[r]++
+	if w.overseeEnd != nil {
+		w.overseeEnd(b, r)
+	}
 	w.tally.Add(b.Function, b.Site, b.Due, latency, outcome)
 	if outcome == report.Good {
 		w.tally.AddVersion(b.Function, b.Site, b.Due, latency, b.version)

@@ -144,6 +144,8 @@ func (n *node) begin(s *snapshot, why rules.Purpose, feed source.Feed) error {
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
 	switch {
+	case n.copiesQuickly():
+		img.copyQuickly()
 	case img.fromDisk:
 		img.lazy, started.Reason = len(feed.Lazy) > 0, "from the stored copy"
 		img.load()
@@ -162,6 +164,23 @@ func (n *node) begin(s *snapshot, why rules.Purpose, feed source.Feed) error {
 	n.logAbout(s, started)
 	n.copiesChanged(s)
 	return nil
+}
+
+// quickCopy is long enough for planners to see the copy on its way.
+const quickCopy = 50 * time.Millisecond
+
+// copiesQuickly says that images arrive as a whole. A large fleet would take half an hour to simulate until it is
+// at rest, and only where the planners have put the images by then matters. It takes no account of StandbyPatience.
+func (w *world) copiesQuickly() bool { return w.quickSetUp && w.now < w.zero }
+
+func (img *image) copyQuickly() {
+	n := img.node
+	n.after(quickCopy, func() {
+		if n.caching == img || n.image(img.snapshot) == img {
+			n.copiedAt, img.count = n.now, img.snapshot.runs
+			img.progressed()
+		}
+	})
 }
 
 // stage puts a whole image on the node, free of charge.

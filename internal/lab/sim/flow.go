@@ -98,7 +98,12 @@ func (w *world) stepFlows() bool {
 			s.send()
 		}
 		s.report()
-		s.land()
+		if w.batchEvery == 0 {
+			s.land()
+		}
+	}
+	if w.batchEvery > 0 {
+		w.landTogether()
 	}
 	w.flowing = len(w.flows) > 0
 	return w.flowing
@@ -240,9 +245,13 @@ func (s *stream) news() landing {
 	return news
 }
 
+func (s *stream) canLand() bool {
+	return len(s.inFlight) > 0 && s.inFlight[0].at <= s.image.node.now && s.accepted && !s.closed && !s.image.node.paused
+}
+
 func (s *stream) land() {
 	img, n := s.image, s.image.node
-	for len(s.inFlight) > 0 && s.inFlight[0].at <= n.now && s.accepted && !s.closed && !n.paused {
+	for s.canLand() {
 		l := s.inFlight[0]
 		s.inFlight = s.inFlight[1:]
 		if l.run < 0 {

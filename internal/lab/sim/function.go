@@ -72,18 +72,21 @@ func (f *function) newSnapshot() *snapshot {
 	return s
 }
 
+func (s *snapshot) revision() *rules.Revision {
+	return &rules.Revision{
+		Snapshot: s.id, StoredOn: s.storedOn, Program: s,
+		ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes), FileBytes: int64(s.wireBytes), Chunks: s.chunks,
+	}
+}
+
 // setRecord is the transaction that publishes a snapshot, or says where it is stored.
 func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 	s.storedOn = nil
 	for _, m := range storedOn {
 		s.storedOn = append(s.storedOn, m.name)
 	}
-	main := &rules.Revision{
-		Snapshot: s.id, StoredOn: s.storedOn, Program: s,
-		ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes), FileBytes: int64(s.wireBytes), Chunks: s.chunks,
-	}
 	f.published, f.record = s, &rules.Record{
-		Main: main, Quota: f.Quota, Minted: f.Quota, Priority: f.Priority, Calls: f.Calls,
+		Main: s.revision(), Quota: f.Quota, Minted: f.Quota, Priority: f.Priority, Calls: f.Calls,
 		Idle: manifest.New(f.Name).Idle, Deadline: f.world.Scenario.Deadline,
 	}
 	if announced := f.world.Policy.Announced(f.world.Scenario, f.index); announced > 0 {

@@ -41,7 +41,8 @@ type world struct {
 	Options
 	clock
 	batching
-	zero time.Duration // the scenario's second 0; far ahead during set-up
+	quickSetUp bool          // see copiesQuickly
+	zero       time.Duration // the scenario's second 0; far ahead during set-up
 
 	fleet      *plan.Fleet
 	sites      []*site
@@ -58,6 +59,7 @@ type world struct {
 	watchingMesh bool
 	flows        []*stream
 	flowing      bool
+	copiedAt     time.Duration // when an image last came quickly
 	claims       []*claim
 	spareBuyers  spares[buyer]
 	spareVisits  spares[visit]
@@ -73,6 +75,7 @@ type world struct {
 	overhear     func(from *node, sent agent.Envelope) // if set, sees every planning message
 	steer        func(*scenario.Arrival)               // if set, may change where a buyer enters
 	clientOf     func(scenario.Arrival) fair.Client    // if set, tells buyers apart; those of a bench run have one address
+	overseeEnd   func(*buyer, result)                  // if set, sees every buyer as it is scored
 	overseeFence func(victim *machine)                 // if set, sees every fencing command start
 }
 
@@ -99,7 +102,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 
 func newWorld(o Options) *world {
 	return &world{
-		Options: o, zero: forGood, batching: batchingFor(o), tally: report.NewTally(o.Scenario),
+		Options: o, zero: forGood, batching: batchingFor(o), quickSetUp: o.large(), tally: report.NewTally(o.Scenario),
 		named: map[string]*machine{}, snapshotOf: map[string]*snapshot{},
 	}
 }
@@ -178,13 +181,16 @@ func (w *world) setUp(ctx context.Context) error {
 	}
 	atRest := w.await(ctx, patience, func() bool {
 		for _, f := range w.functions {
-			changed = max(changed, f.movedAt)
+			changed = max(changed, f.movedAt, w.copiedAt)
 		}
 		if w.flowing {
 			changed = w.now
 		}
 		return w.now >= changed+quiet
 	})
+	if w.quickSetUp {
+		w.note("the fleet is large, so the copies of its set-up took %v each, and its nodes planned in batches", quickCopy)
+	}
 	if !atRest {
 		w.note("rights or images were still moving after %v with no load", patience)
 	}
