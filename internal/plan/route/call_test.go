@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestACallLeavesItsSiteOnlyForAShorterWaitAndIsNotRefusedEarly(t *testing.T) {
+func TestACallLeavesItsSiteOnlyForAShorterWait(t *testing.T) {
 	const ms = time.Millisecond
 	far := []Site{{Nodes: []string{"far"}, Weight: 1, RoundTrip: 50 * ms}}
 	for _, c := range []struct {
@@ -16,7 +16,6 @@ func TestACallLeavesItsSiteOnlyForAShorterWaitAndIsNotRefusedEarly(t *testing.T)
 	}{
 		{Table{Sites: far, Export: 1}, 20 * ms, Forward, Queue},
 		{Table{Sites: far, Export: 1}, 100 * ms, Forward, Forward},
-		{Table{}, 200 * ms, Refuse, Park},
 	} {
 		r := New("here", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
 		r.SetTable(0, &c.table, func(string) {})

@@ -96,8 +96,7 @@ type Question struct {
 	Budget  time.Duration // until the answer must leave this node
 	Wait    time.Duration // in this node's queue
 	Service time.Duration
-	// Call says that another function waits for it. That has already spent time and done work, and may make
-	// more calls. So it leaves the site only for a shorter wait, and is not refused while it has time.
+	// Call says that another function waits for it. Round trips add up along a chain, so it leaves the site only to be served sooner.
 	Call bool
 	// See pool.Sizer.
 	Standing, Stranded, Grows bool
@@ -313,7 +312,7 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	// Long requests may have spoken for all of this node's lanes before any of them is overdue.
 	awaited := q.Wait >= pool.Never && r.table.SlowRequests && r.table.NextInstance > 0 && r.table.NextInstance < q.Budget/2
 	hopeful := awaited || r.table.Expecting || r.connecting() || vacant || untried || q.Standing && r.HasSpare()
-	if best.Verdict == Refuse && q.Origin == Client && (hopeful || q.Call) {
+	if best.Verdict == Refuse && q.Origin == Client && hopeful {
 		best.Verdict = Park
 	}
 	return best
