@@ -42,6 +42,10 @@ type Attempt struct {
 	OrderID  string
 	Versions []uint64 // the data versions that its lookups read; repeats may be left out
 	Wrong    string   // the oracle's objection; empty if it is right
+
+	// Of a stream, which counts as Answered once its head has come.
+	Unfinished bool // it lacks some of what its function would have sent
+	Aborted    bool // it ended in an error, which is an explicit one
 }
 
 // unansweredGrain groups unanswered requests, so that a dead node's thousands
@@ -100,6 +104,8 @@ func responseFlaw(a Attempt, fromInstance bool) string {
 		return "without a Forktree-Request-Id"
 	case a.Surplus:
 		return "and with more than one response's worth"
+	case a.Unfinished && !a.Aborted:
+		return "and ended its stream cleanly before the function had"
 	case fromInstance:
 		return ""
 	case a.Status < 400 || a.Code == "":

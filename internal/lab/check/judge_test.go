@@ -197,6 +197,8 @@ func TestOneResponse(t *testing.T) {
 		{"repeated request id", "request id r0", func(r *run) { r.attempts[1].RequestID = "r0" }},
 		{"bare error", "problem+json", func(r *run) { r.attempts[1].Code = "" }},
 		{"no Retry-After", "Retry-After", func(r *run) { r.attempts[1].RetryAfter = false }},
+		{"stream cut short", "cleanly", func(r *run) { r.attempts[0].Unfinished = true }},
+		{"stream aborted", "", func(r *run) { r.attempts[0].Unfinished, r.attempts[0].Aborted = true, true }},
 		{"two responses", "more than one", func(r *run) { r.attempts[0].Surplus = true }},
 		{"ran twice", "ran 3 times", func(r *run) { r.Executions["f"]++ }},
 		{"may have run", "", func(r *run) { r.Executions["f"]++; r.attempts[1].MayHaveRun = true }},

@@ -174,6 +174,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 			w.(http.Flusher).Flush()
 			time.Sleep(time.Millisecond)
 		}
+	case "roll-call":
+		callRoll(w, r.FormValue("name"), number("n"))
 	case "parts":
 		answerInParts(w, r)
 	case "go-on":

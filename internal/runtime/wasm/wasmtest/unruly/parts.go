@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 )
 
 var (
@@ -40,5 +42,13 @@ func flood(w io.Writer) {
 		if _, err := w.Write(piece); err != nil {
 			return
 		}
+	}
+}
+
+func callRoll(w http.ResponseWriter, name string, lines int) {
+	for i := range lines {
+		fmt.Fprintln(w, name, i)
+		w.(http.Flusher).Flush()
+		time.Sleep(3 * time.Millisecond)
 	}
 }

@@ -2,6 +2,7 @@
 const { createHash } = require('node:crypto');
 const { once } = require('node:events');
 const { Readable, pipeline } = require('node:stream');
+const { setTimeout: sleep } = require('node:timers/promises');
 
 const listeners = new Set();
 let produced = 0, broken = 0;
@@ -26,6 +27,13 @@ const routes = {
   },
   '/announce'(request, response, query) {
     listeners.forEach(tell => tell(query.get('news')));
+    response.end();
+  },
+  async '/roll-call'(request, response, query) {
+    for (let i = 0; i < Number(query.get('n')); i++) {
+      response.write(`${query.get('name')} ${i}\n`);
+      await sleep(3);
+    }
     response.end();
   },
   '/download'(request, response, query) {
