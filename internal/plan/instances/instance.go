@@ -38,6 +38,7 @@ type Instance struct {
 	Retired   string // why; it takes no further request
 	Withdrawn string // why it is to be retired as soon as it has started
 	held      bool   // ready, but waiting for the rest of its revision
+	workers   Workers
 	startedAt time.Duration
 }
 
@@ -110,6 +111,7 @@ func (p *Pool) Retire(in *Instance, why string) {
 	if in.Retired != "" {
 		return
 	}
+	p.noteWorkers(in, WorkerFree)
 	in.Retired, in.Ready = why, false
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })

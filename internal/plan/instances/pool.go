@@ -71,6 +71,7 @@ type Pool struct {
 	all             []*Instance // each holds a right
 	idle            []*Instance // those with a free lane
 	ready, starting int
+	blocked         int           // those with WorkersTaken
 	firstAt         time.Duration // when a pool with no instance last began one, or had it ready
 	lastFork        time.Duration
 	forkedFor       string        // the image has had an instance here, so further forks are local
@@ -166,7 +167,7 @@ func (p *Pool) mayKeepAll() bool { return p.ready <= p.room.Limit(p.Purse.Usable
 func (p *Pool) State() pool.State {
 	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.Queued(), Allowed: p.Allowed()}
 	s.Lanes = p.lanes()
-	s.Long = p.shares.Long() / s.Lanes
+	s.Long = max(p.shares.Long()/s.Lanes, p.blocked)
 	s.Crowded = p.crowded()
 	s.Mixed = p.Sizer.Keep > 0 && p.Mixed()
 	if p.source != nil {

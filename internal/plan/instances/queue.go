@@ -125,7 +125,7 @@ func (p *Pool) Release(in *Instance) {
 
 // Offer finds work for an instance's free lanes.
 func (p *Pool) Offer(in *Instance) {
-	if in.Retired == "" {
+	if in.Retired == "" && in.workers == WorkerFree {
 		for in.Busy < in.Lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split() {
 			in.Busy++
 			p.grant(in)

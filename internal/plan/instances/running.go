@@ -88,7 +88,7 @@ func (p *Pool) Describe() plan.Local {
 	for _, in := range p.all {
 		fill += in.Streams.Fill() // the clients of a retired one will come back
 	}
-	local.Claimed = sizer.Claimed(state, held) + sizer.ClaimedByStreams(state, fill)
+	local.Claimed = max(sizer.Claimed(state, held), float64(p.blocked)) + sizer.ClaimedByStreams(state, fill)
 
 	concurrency := float64(state.Lanes)
 	if p.source != nil && p.source.Concurrency > 0 {

@@ -17,6 +17,35 @@ func (p *Pool) streamGrace() (grace time.Duration) {
 	return grace
 }
 
+// Workers says what is known of whether an instance's streams have left it a worker.
+type Workers int
+
+// Only an instance with a WorkerFree gets requests, whatever its lanes say.
+const (
+	WorkerFree Workers = iota
+	WorkersInDoubt
+	WorkersTaken // the pool needs another instance in its place
+)
+
+// SetWorkers does nothing unless the instance is ready.
+func (p *Pool) SetWorkers(in *Instance, workers Workers) {
+	if in.Ready && in.workers != workers {
+		p.noteWorkers(in, workers)
+		p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })
+		p.Offer(in)
+	}
+}
+
+func (p *Pool) noteWorkers(in *Instance, workers Workers) {
+	if in.workers == WorkersTaken {
+		p.blocked--
+	}
+	if workers == WorkersTaken {
+		p.blocked++
+	}
+	in.workers = workers
+}
+
 // crowded is as in pool.State.
 func (p *Pool) crowded() bool {
 	return len(p.idle) > 0 && !slices.ContainsFunc(p.idle, func(in *Instance) bool { return !in.Streams.Full() })

@@ -20,16 +20,17 @@ type Streams struct {
 	places       int  // beside the lanes
 	sure         bool // that the instance serves with all of those taken
 
-	probing   bool
-	lasted    int // streams that have been open since the probe began
-	recountAt int // streams, at which there may be more than threads
+	probing  bool
+	lasted   int  // streams that have been open since the probe began
+	threads  int  // at the last probe
+	unprobed bool // one has opened since then
 }
 
 // StatedStreams is for an instance that is known to have so many places beside its lanes.
 func StatedStreams(places int) Streams { return Streams{places: places, sure: true} }
 
 // ProbedStreams is for one that may have up to so many, and must show it.
-func ProbedStreams(places int) Streams { return Streams{places: places, recountAt: 1} }
+func ProbedStreams(places int) Streams { return Streams{places: places} }
 
 // Open is how many streams there are.
 func (s *Streams) Open() int { return s.open }
@@ -56,6 +57,7 @@ func (s *Streams) usable() int {
 // Opened says that a request with a lane has become a stream.
 func (s *Streams) Opened() {
 	s.open++
+	s.unprobed = true
 	s.settle()
 }
 
@@ -73,19 +75,26 @@ func (s *Streams) settle() {
 
 // BeginProbe reports whether the instance should now be asked if it is ready. If so, EndProbe must follow.
 func (s *Streams) BeginProbe(lanes int) bool {
-	if s.sure || s.probing || s.places == 0 || !s.lacksLane(lanes) && s.open < s.recountAt {
+	if s.sure || s.probing || s.places == 0 || !s.lacksLane(lanes) && !s.unprobed {
 		return false
 	}
-	s.probing, s.lasted = true, s.open
+	s.probing, s.lasted, s.unprobed = true, s.open, false
 	return true
 }
+
+// MayHaveAllWorkers reports whether requests should wait for the probe that has begun.
+func (s *Streams) MayHaveAllWorkers() bool { return s.open >= s.threads }
+
+// BlockedAfter is how long an instance may answer neither a probe nor a request before
+// its streams are taken to have all of its workers.
+func (s *Sizer) BlockedAfter() time.Duration { return max(SlowRequest, 2*s.Duration()) }
 
 func (s *Streams) lacksLane(lanes int) bool { return s.Held() >= lanes && s.beside < s.usable() }
 
 // EndProbe takes whether the instance has answered, and how many threads it has that a stream could occupy. An answer shows
 // one free worker, which is worth one lane. With more streams than threads, it shows that streams need no worker.
 func (s *Streams) EndProbe(lanes, threads int, answered bool) {
-	s.probing, s.recountAt = false, max(threads+threadMargin, s.open+1)
+	s.probing, s.threads = false, threads
 	switch {
 	case !answered:
 	case threads == 0 || s.lasted >= threads+threadMargin:

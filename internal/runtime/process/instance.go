@@ -39,6 +39,7 @@ type instance struct {
 	client  client
 	kept    *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
 	isPHP   atomic.Pointer[bool] // see readsOneRequest
+	isNode  atomic.Pointer[bool] // see Probe
 	calls   *egress.Session
 	caller  *calls.Caller // nil if it calls no function
 	missed  atomic.Int64  // requests in a row that it left unanswered
@@ -257,7 +258,7 @@ func (in *instance) examine(err error, unframed bool, deadline time.Time) error 
 // Probe implements runtime.Prober.
 func (in *instance) Probe(deadline time.Time) (threads int, answered bool) {
 	answered, _ = in.probe(in.fn.ReadyRequest(), deadline)
-	if isNode, _ := in.allWorkers(isNodeJS); isNode {
+	if answered && in.workersAre(&in.isNode, isNodeJS) {
 		return 0, answered
 	}
 	return in.cell.Threads(), answered

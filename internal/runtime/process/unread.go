@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // blanks are the bytes at which the most lenient of servers divide a request line.
@@ -60,29 +61,26 @@ type framing struct {
 // readsOneRequest reports whether the server is known to take one request from a connection, with all of
 // its body, and no more. That is so of PHP's own, which also never states a length. What a server
 // has answered so far cannot show it, since its next handler may have other habits.
-func (in *instance) readsOneRequest() bool {
-	if known := in.isPHP.Load(); known != nil {
+func (in *instance) readsOneRequest() bool { return in.workersAre(&in.isPHP, isPHPsOwnServer) }
+
+// workersAre reports whether the command of each process that holds the port passes a test, and remembers that.
+func (in *instance) workersAre(remembered *atomic.Pointer[bool], passes func(argv []string) bool) bool {
+	if known := remembered.Load(); known != nil {
 		return *known
 	}
-	isPHP, known := in.allWorkers(isPHPsOwnServer)
-	if known {
-		in.isPHP.Store(&isPHP)
-	}
-	return isPHP
-}
-
-// allWorkers reports whether the command of each process that holds the port passes a test.
-func (in *instance) allWorkers(passes func(argv []string) bool) (all, known bool) {
-	holders := in.listeners().onPort
-	all = len(holders) > 0
+	holders, all := in.listeners().onPort, true
 	for pid := range holders {
 		argv := in.cell.CommandLine(pid)
 		if len(argv) == 0 { // it has ended
-			return false, false
+			return false
 		}
 		all = all && passes(argv)
 	}
-	return all, len(holders) > 0
+	if len(holders) == 0 {
+		return false
+	}
+	remembered.Store(&all)
+	return all
 }
 
 var phpProgram = regexp.MustCompile(`^php[\d.]*$`)

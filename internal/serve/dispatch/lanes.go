@@ -7,6 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
@@ -32,6 +33,7 @@ type openStreams struct {
 	inLanes, beside map[*stream]bool
 	cutOff          *time.Timer // nil unless the instance is retired
 	hurried         bool        // they get no more time
+	silent          bool        // a probe is open, and no answer has ended since it began
 }
 
 func (in *instance) prepareStreams(fn manifest.Function) {
@@ -70,9 +72,14 @@ func (p *Pool) freeLanes(in *instance) {
 		in.streams.beside[s] = true
 		p.release(in)
 	}
-	if in.Retired == "" && in.Streams.BeginProbe(in.Lanes) {
-		go p.probe(in)
+	if in.Retired != "" || !in.Streams.BeginProbe(in.Lanes) {
+		return
 	}
+	in.streams.silent = true
+	if in.Streams.MayHaveAllWorkers() {
+		p.rules.SetWorkers(&in.Instance, instances.WorkersInDoubt)
+	}
+	go p.probe(in, p.rules.Sizer.BlockedAfter())
 }
 
 func anyOf(streams map[*stream]bool) *stream {
@@ -82,15 +89,29 @@ func anyOf(streams map[*stream]bool) *stream {
 	return nil
 }
 
-func (p *Pool) probe(in *instance) {
+// probe blocks the instance if it stays silent for longer than patience.
+func (p *Pool) probe(in *instance, patience time.Duration) {
+	defer time.AfterFunc(patience, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if in.streams.silent {
+			p.rules.SetWorkers(&in.Instance, instances.WorkersTaken)
+		}
+	}).Stop()
 	threads, answered := in.process.(runtime.Prober).Probe(time.Now().Add(probePatience))
 	if !answered {
 		poll.Sleep(p.ctx, samplePause)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.heardFrom(in)
 	in.Streams.EndProbe(in.Lanes, threads, answered)
 	p.freeLanes(in)
+}
+
+func (p *Pool) heardFrom(in *instance) {
+	in.streams.silent = false
+	p.rules.SetWorkers(&in.Instance, instances.WorkerFree)
 }
 
 func (p *Pool) enterLane(s *stream) {

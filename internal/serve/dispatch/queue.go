@@ -127,6 +127,7 @@ func (p *Pool) settle(v *visit, took time.Duration, err error) {
 	defer p.releaseWhenOver(v.on, err) // also after a panic, or the instance would count as busy for ever
 	if err == nil {
 		p.learnFrom(v, took)
+		p.heardFrom(v.on)
 	}
 	p.rules.Finish(v.joined, took)
 	p.judge(v.on, err)

@@ -335,3 +335,15 @@ func TestStreamsDoNotKeepRoomThatIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestServerWithFewerWorkersThanLanesGetsNoRequestWhileStreamsHaveThemAll(t *testing.T) {
+	inHall(t, hall{workers: 2, threads: 2}, 8, 1, func(t *testing.T, h *hall) {
+		first := h.get(0, "/events")
+		h.get(1, "/events")
+		if _, err := h.try(2, "/position", nil); err != ErrBusy || h.pool.Status().Claimed != 1 {
+			t.Errorf("a request gave %v, and %v instances are claimed", err, h.pool.Status().Claimed)
+		}
+		first.Body.Close()
+		h.get(3, "/position")
+	})
+}
