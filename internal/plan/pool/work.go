@@ -36,7 +36,15 @@ type Usage struct {
 type Allowance struct {
 	Cores     float64
 	Instances int // further ones would add no answers
+	// Yields is how many higher priorities have the node's full cores first, up to MostYield.
+	Yields int `cbor:",omitempty"`
 }
+
+// MostYield is as many steps as the scheduler's weights have room for.
+const MostYield = 2
+
+// Lightness is how many times less than usual an instance is to weigh with the scheduler.
+func (a Allowance) Lightness() int { return [...]int{1, 16, 64}[max(0, min(a.Yields, MostYield))] }
 
 type work struct {
 	threads float64 // the cores that each instance uses, and 1 at least

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -64,6 +65,7 @@ func (p *step) divideRoom(all []*survey) {
 			}
 		}
 	}
+	p.rankCores(surveys)
 	for _, s := range all {
 		s.measure()
 	}
@@ -110,7 +112,7 @@ func rivalsByPriority(surveys []*survey) map[int]rivals {
 	all, r := map[int]rivals{}, rivals{lowest: math.MaxInt}
 	for _, s := range slices.Backward(surveys) {
 		if s.live() > s.plan.Min || s.want > s.plan.Min {
-			r = rivals{min(r.lowest, s.fn.Priority), max(r.end, s.claims.endTime), max(r.start, s.startTime)}
+			r = rivals{min(r.lowest, s.fn.Priority), max(r.end, s.endTime()), max(r.start, s.startTime)}
 		}
 		all[s.fn.Priority] = r
 	}
@@ -230,6 +232,11 @@ func (n *surveyed) limit() int {
 	return n.allotment.Limit(max(n.Limit, min(n.allotment.Room, n.room, n.Rights-n.Leaving)))
 }
 
+// endTime goes by a request's time until some instance has had to make way.
+func (s *survey) endTime() time.Duration {
+	return min(cmp.Or(s.claims.endTime, s.service), tuning.MaxLookahead)
+}
+
 // timeEndings follows how long the function's instances take to answer their last requests and to end.
 func (s *survey) timeEndings() {
 	state := &s.claims
@@ -249,6 +256,6 @@ func (s *survey) timeEndings() {
 		if state.ending == nil {
 			state.ending = map[string]ending{}
 		}
-		state.ending[n.Name], state.endTime = e, min(max(state.endTime, s.Now-e.since), tuning.MaxLookahead)
+		state.ending[n.Name], state.endTime = e, max(state.endTime, s.Now-e.since)
 	}
 }

@@ -93,6 +93,7 @@ func (n *surveyed) furtherCores(sitesMean float64) float64 {
 		functions += btoi(other.Function != n.Function && other.Usage.Cores > used/2)
 	}
 	idle := n.Heat.Cores * n.Heat.IdleCPU
+	idle = max(idle, min(idle+n.lowerCores, n.Heat.Cores-used))
 	claim := tuning.ClaimedCores * n.Heat.Cores / float64((1+n.Heat.Neighbours)*functions)
 	ample := (idle - tuning.ContestedCores*n.Heat.Cores) / float64(1+n.Heat.Neighbours)
 	return max(idle*used/max(n.Heat.Cores-idle, used, 1e-9), ample, claim-used, 1e-3) // 0 would mean unknown
@@ -140,5 +141,5 @@ func (n *surveyed) allowance() pool.Allowance {
 	if n.cores == 0 {
 		return pool.Allowance{}
 	}
-	return pool.Allowance{Cores: n.cores, Instances: max(n.target, n.mostInstances())}
+	return pool.Allowance{Cores: n.cores, Instances: max(n.target, n.mostInstances()), Yields: n.yields}
 }

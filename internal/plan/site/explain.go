@@ -20,6 +20,9 @@ const (
 // crowdedOut says that the function would have more room, if it were not for others.
 func (s *survey) crowdedOut() bool { return s.want < s.unbounded }
 
+// needs is the claim's Need, were it not that rights leave a site where they have no room.
+func (s *survey) needs() int { return max(s.claim.Need, min(s.claim.Urgent, s.fn.Quota)) }
+
 // explainAllotment logs how the room is divided, while the function is short of it or it is changing hands.
 func (s *survey) explainAllotment(all []*survey) {
 	c, state := &s.claim, &s.claims
@@ -29,8 +32,8 @@ func (s *survey) explainAllotment(all []*survey) {
 		most, room = most+place.Most, room+n.room
 		moving = moving || place.Allotted < n.Live || place.Allotted > max(n.Live, n.vacant)
 	}
-	now := [2]int{c.Need, c.Total()}
-	if !moving && room >= min(c.Need, most) || now == state.logged || state.loggedAt != 0 && s.Now < state.loggedAt+explainEvery {
+	now := [2]int{s.needs(), c.Total()}
+	if !moving && room >= min(s.needs(), most) || now == state.logged || state.loggedAt != 0 && s.Now < state.loggedAt+explainEvery {
 		return
 	}
 	state.logged, state.loggedAt = now, s.Now
@@ -42,13 +45,13 @@ func (s *survey) explainAllotment(all []*survey) {
 		parts = append(parts, other.describeClaim())
 	}
 	s.log(event.Event{
-		Kind: event.Allotted, Function: s.fn.Name, Wanted: c.Need, Ready: c.Total(), Reason: strings.Join(parts, "; "),
+		Kind: event.Allotted, Function: s.fn.Name, Wanted: s.needs(), Ready: c.Total(), Reason: strings.Join(parts, "; "),
 		Why: &event.Why{Planner: s.Self, Need: "site " + s.Site + " is short of room or memory"},
 	})
 }
 
 func (s *survey) describeClaim() string {
-	text := fmt.Sprintf("%s has priority %d, runs %d, needs %d and gets %d", s.fn.Name, s.fn.Priority, s.live(), s.claim.Need, s.claim.Total())
+	text := fmt.Sprintf("%s has priority %d, runs %d, needs %d and gets %d", s.fn.Name, s.fn.Priority, s.live(), s.needs(), s.claim.Total())
 	if s.plan.Min > 0 {
 		text += fmt.Sprintf(", with a minimum of %d", s.plan.Min)
 	}

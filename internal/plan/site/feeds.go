@@ -122,13 +122,13 @@ func (s *survey) importSources(stripe int) []string {
 func (s *survey) lazyParents(n *surveyed, holders []*surveyed, feed source.Feed, links map[string]int) ([]string, plan.Mode) {
 	var near []string
 	for _, h := range s.byFaultTime(holders, links) {
-		if h.Heat.FreeSlots > links[h.Name] && len(near) < tuning.Few {
+		if s.freeSlots(h) > links[h.Name] && len(near) < tuning.Few {
 			near = append(near, h.Name)
 		}
 	}
 	mode := s.policy.Mode(plan.ModeFacts{
 		Asked: s.hold.Mode, Serving: n.Serving,
-		NearParent: len(holders) > 0, FreeSlots: (len(near) > 0 || len(holders) == 0) && n.Heat.FreeSlots > 0,
+		NearParent: len(holders) > 0, FreeSlots: (len(near) > 0 || len(holders) == 0) && s.freeSlots(n) > 0,
 	})
 	if !mode.Lazy {
 		return nil, mode

@@ -26,8 +26,9 @@ type Planner struct {
 	states    map[string]*function
 	weights   map[string]standby.Weight
 	weighAt   time.Duration
-	standbyAt time.Duration // when standby copies may next be ordered
-	surgedAt  time.Duration // when any function's demand last surged
+	fullUntil map[string]time.Duration // by node, how long its cores count as full
+	standbyAt time.Duration            // when standby copies may next be ordered
+	surgedAt  time.Duration            // when any function's demand last surged
 	steppedAt time.Duration
 	stopping  bool // standby copies, at the last step
 }
@@ -36,6 +37,7 @@ type Planner struct {
 // on with those until it hears from the lead.
 func New(policy plan.Policy, random *rand.Rand, inherited []plan.Order) *Planner {
 	p := &Planner{policy: policy, random: random, states: map[string]*function{}, surgedAt: math.MinInt64 / 2}
+	p.fullUntil = map[string]time.Duration{}
 	for _, last := range inherited {
 		p.state(last.Function).plan = plan.SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites, Further: last.Routes.Further}
 	}
@@ -92,6 +94,8 @@ type step struct {
 	Input
 	events  []event.Event
 	changed []string
+
+	byPriority []*survey // the highest first
 }
 
 func (p *step) log(e event.Event) { p.events = append(p.events, e) }
@@ -104,9 +108,9 @@ func (p *Planner) Step(in Input) Output {
 		surveys[i] = st.survey(fn)
 	}
 	followCallers(surveys)
-	byPriority := slices.SortedStableFunc(slices.Values(surveys), func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
-	st.divideRoom(byPriority)
-	for _, s := range byPriority {
+	st.byPriority = slices.SortedStableFunc(slices.Values(surveys), func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
+	st.divideRoom(st.byPriority)
+	for _, s := range st.byPriority {
 		s.decide(out.Orders)
 	}
 	st.planStandby(surveys, out.Orders)

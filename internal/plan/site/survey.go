@@ -108,6 +108,9 @@ type surveyed struct {
 	vacant    int // of room, what it need take from no other function
 	allotment allot.Allotment
 
+	lowerCores float64 // that lower priorities use of its machine
+	yields     int     // see pool.Allowance
+
 	cores        float64 // that the function can have there; 0 if unknown
 	runnable     float64 // instances that its room and those cores allow
 	worthKeeping int     // of Live; see thinOut

@@ -109,8 +109,15 @@ const (
 // carries a rise until it has been noticed and more have started. journal/decisions/slow-starts.md has the evidence.
 const SlowStartFill = 0.7
 
-// HeadroomPatience stands in for the start time of quicker functions, in how long a higher priority keeps room from them.
-const HeadroomPatience = 250 * time.Millisecond
+// Priority. journal/decisions/priority.md has the evidence.
+const (
+	// HeadroomPatience stands in for the start time of quicker functions, in how long a higher priority keeps room from them.
+	HeadroomPatience = 250 * time.Millisecond
+	// YieldLasts is how long lower priorities go on yielding after the cores were last full.
+	YieldLasts = 2 * time.Second
+	// KeptSlots is the share of a node's link slots that a function leaves to active ones of a higher priority.
+	KeptSlots = 0.5
+)
 
 // Instances and cores. journal/decisions/cores.md has the evidence.
 const (

@@ -1,0 +1,94 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// Cores and links are not allotted, since they change hands in a moment. A lower priority
+// may use all of them, and stands back while a higher one needs them.
+
+// rankCores sets, for surveys in order of priority, the cores that each can take from lower ones, and how far each yields to higher ones.
+func (p *step) rankCores(surveys []*survey) {
+	var levels [][]*survey
+	for i, s := range surveys {
+		if i == 0 || s.fn.Priority != surveys[i-1].fn.Priority {
+			levels = append(levels, nil)
+		}
+		levels[len(levels)-1] = append(levels[len(levels)-1], s)
+	}
+	if len(levels) < 2 {
+		return
+	}
+	used, below := make([][]float64, len(levels)), make([]float64, len(p.Nodes))
+	for i, equals := range slices.Backward(levels) {
+		used[i] = p.coresUsed(equals)
+		for _, s := range equals {
+			for _, n := range s.members {
+				n.lowerCores = below[n.index]
+			}
+		}
+		for node := range below {
+			below[node] += used[i][node]
+		}
+	}
+	for _, n := range p.Nodes {
+		if n.Heat.Cores > 0 && n.Heat.IdleCPU < tuning.FullCores {
+			p.fullUntil[n.Name] = n.HeatAt + tuning.YieldLasts
+		}
+	}
+	above := make([]int, len(p.Nodes))
+	for i, equals := range levels {
+		for _, s := range equals {
+			for _, n := range s.members {
+				n.yields = min(above[n.index], pool.MostYield) * btoi(p.Now < p.fullUntil[n.Name])
+			}
+		}
+		for node := range above {
+			above[node] += btoi(used[i][node] > 0)
+		}
+	}
+}
+
+// coresUsed returns what the functions use of each node's machine. One that is shared is taken to be full of nodes like this site's.
+func (p *step) coresUsed(surveys []*survey) []float64 {
+	used, total := make([]float64, len(p.Nodes)), 0.0
+	for _, s := range surveys {
+		for _, n := range s.members {
+			used[n.index] += n.Usage.Cores
+			total += n.Usage.Cores
+		}
+	}
+	for i, n := range p.Nodes {
+		if n.Heat.Neighbours > 0 {
+			used[i] = total / float64(len(p.Nodes)) * float64(1+n.Heat.Neighbours)
+		}
+	}
+	return used
+}
+
+// outranked reports whether some function of a higher priority is as described. Those have been planned already.
+func (s *survey) outranked(by func(*survey) bool) bool {
+	for _, other := range s.byPriority {
+		if other.fn.Priority <= s.fn.Priority {
+			break
+		}
+		if by(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsCopy says that the function's image is on its way to a node that cannot serve without it.
+func (s *survey) awaitsCopy() bool { return s.inWave() > 0 }
+
+// freeSlots leaves some of a node's link slots to higher priorities. Without one the function still forks in full.
+func (s *survey) freeSlots(n *surveyed) int {
+	if s.outranked(func(other *survey) bool { return other.prepare > 0 }) {
+		return n.Heat.FreeSlots - int(tuning.KeptSlots*float64(n.Heat.Slots))
+	}
+	return n.Heat.FreeSlots
+}
