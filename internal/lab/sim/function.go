@@ -89,6 +89,7 @@ func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 		Main: s.revision(), Quota: f.Quota, Minted: f.Quota, Priority: f.Priority, Calls: f.Calls,
 		Idle: manifest.New(f.Name).Idle, Deadline: f.world.Scenario.Deadline,
 	}
+	f.record.Min = f.world.minimums[f.Name]
 	if announced := f.world.Policy.Announced(f.world.Scenario, f.index); announced > 0 {
 		f.record.Windows = []calendar.Window{{Instances: announced, End: time.Time{}.Add(forGood)}}
 	}

@@ -67,7 +67,8 @@ type world struct {
 	tally      *report.Tally
 	seen       report.Observations
 	events     []loggedEvent
-	roots      [][]bool // by function and machine: it held a whole image at zero
+	minimums   map[string]int // by function; only tests set any
+	roots      [][]bool       // by function and machine: it held a whole image at zero
 	automatics []*automatic
 	unscored   int // buyers
 	unfinished int // events
