@@ -111,6 +111,11 @@ func (f *Function) Transfer() time.Duration {
 // Floor is the instances that the function must have under the hold.
 func (f *Function) Floor(hold Hold) int { return min(max(hold.Instances, f.Min), f.Quota) }
 
+// KeepsOnlyMinimum says that the hold adds nothing to the instances that nodes keep.
+func (f *Function) KeepsOnlyMinimum(hold Hold) bool {
+	return hold.Instances <= f.Min && len(hold.Nodes) == 0
+}
+
 // AllButOne is the most rights for one node, so that its death does not stop the function, or 0 for no limit. While a lowered
 // quota has a surplus, there is one only in choosing the rights that will be left.
 func (f *Function) AllButOne(hold Hold, destroying bool) int {

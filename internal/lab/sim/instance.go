@@ -319,6 +319,8 @@ func (in *instance) die(why string, r result) {
 	}
 }
 
+func (in *instance) Abandon() { in.kill() }
+
 func (in *instance) kill() {
 	d := in.pool
 	if in.killed {

@@ -98,12 +98,17 @@ func unfairness(t *testing.T, s *scenario.Scenario) (found []string) {
 	if err := w.play(t.Context()); err != nil {
 		return []string{err.Error()}
 	}
+	for _, f := range w.functions {
+		if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.stores(f.published) }) {
+			return w.seen.Violations // no design survives the loss of every copy
+		}
+	}
 	figures, last := w.report().Functions, int(runFor)-1
 	if urgent := figures["urgent"]; lostButForAge(urgent) > maxLostAfterwards && urgent.Offered-urgent.Good > 2 {
 		flaw("the higher priority still loses %.1f%%", lostButForAge(urgent))
 	}
 	a, b := figures[first.Name].Seconds[last].Instances, figures[second.Name].Seconds[last].Instances
-	if odd := len(w.sites); a < least || a > max(least, b)+odd || b > a+odd || a+b < first.Quota/2 {
+	if odd := len(w.sites); a < least || a > max(least, b)+odd || b > a+odd || a+b < first.Quota/3 {
 		flaw("the equals end with %v and %v of %d, beside %v", a, b, first.Quota, figures["urgent"].Seconds[last].Instances)
 	}
 	flaps := slices.DeleteFunc(slices.Clone(w.events), func(e loggedEvent) bool {

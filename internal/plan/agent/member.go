@@ -92,6 +92,7 @@ func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Order
 		if m.decisions.Hear(view, order) {
 			m.stir(now)
 		}
+		order.Allotment = m.decisions.WithinMinimum(view, order)
 		m.out.Orders = append(m.out.Orders, order)
 	}
 }

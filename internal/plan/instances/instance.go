@@ -47,6 +47,8 @@ type Process interface {
 	HasWholeImage() bool
 	// TakesNext reports whether it can be given its next request while its lanes are busy.
 	TakesNext() bool
+	// Abandon cuts its start short, if that can be done. It may be called more than once.
+	Abandon()
 	// Retiring says that the instance has been taken out of service.
 	Retiring()
 	// StopIfDone stops the process of an instance that is retired and has nothing left to do.
@@ -131,9 +133,12 @@ func (p *Pool) Remove(in *Instance, failure string) {
 	if in.isStarting() {
 		p.starting--
 		in.Retired = cmp.Or(failure, "it failed to start")
-		if p.isCanary(in) {
+		switch {
+		case in.Withdrawn == allot.GaveWay:
+			in.Retired = in.Withdrawn
+		case p.isCanary(in):
 			p.canaryAt = p.host.Now() + MaxBackoff
-		} else {
+		default:
 			p.Fail(in.Retired)
 		}
 	}

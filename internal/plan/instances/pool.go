@@ -207,6 +207,7 @@ func (p *Pool) Reconcile() {
 	want := p.Sizer.Want(p.host.Now(), p.State())
 	defer p.hurryStreams(want)
 	p.setAlarm()
+	p.abandonStarts()
 	if p.Mixed() {
 		p.reconcileMix(want)
 		return
@@ -224,6 +225,18 @@ func (p *Pool) Reconcile() {
 	default:
 		for p.ready+p.starting < want && len(p.all) < p.Allowed() && p.takeRoom() {
 			p.host.Fork(p.source)
+		}
+	}
+}
+
+// abandonStarts gives up the newest starts, as far as their room has gone to another function.
+func (p *Pool) abandonStarts() {
+	beyond := p.ready + p.starting - p.room.Limit(p.ready+p.starting)
+	for i := len(p.all) - 1; i >= 0 && beyond > 0; i-- {
+		if in := p.all[i]; in.isStarting() {
+			beyond--
+			in.Withdrawn = allot.GaveWay
+			in.Process.Abandon()
 		}
 	}
 }

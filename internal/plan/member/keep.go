@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/share"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -39,6 +40,16 @@ func (p *Planner) Keep(v plan.View, function string) int {
 		return 0
 	}
 	return min(p.keeperOf(v, function).keep, fn.Floor(v.Hold(function)))
+}
+
+// WithinMinimum returns an order's allotment, with no cap that would end an instance which is kept
+// for the minimum. The planner may not have heard yet that the fleet counts on it.
+func (p *Planner) WithinMinimum(v plan.View, order plan.Order) allot.Allotment {
+	a := order.Allotment
+	if a.Capped && p.Keep(v, order.Function) > a.Room {
+		a.Capped = !v.Function(order.Function).KeepsOnlyMinimum(v.Hold(order.Function))
+	}
+	return a
 }
 
 // promise is the keep that will be left when the last order has taken effect.

@@ -19,6 +19,8 @@ import (
 // claimState is what a planner remembers of a function's claim.
 type claimState struct {
 	foresight  demand.Foresight
+	level      demand.Level
+	noInflowAt time.Duration
 	need, want demand.Steady
 
 	endTime time.Duration     // that its instances have lately taken to make way
@@ -148,17 +150,16 @@ func (s *survey) makeClaim(r rivals) {
 	} else if r.lowest < c.Priority {
 		want /= tuning.Utilization
 	}
-	if need > 0 {
-		c.Urgent = s.want
-	} else if s.want == 0 { // an idle function's last order stands for long
+	if need == 0 && s.want == 0 { // an idle function's last order stands for long
 		s.claims.need, s.claims.want = demand.Steady{}, demand.Steady{}
 	}
 	// Room is given back no sooner than it is worth another's starting in it, and ending again.
-	patience := r.start + r.end
+	patience := max(r.start+r.end, tuning.ClaimPatience)
 	rights := s.total(func(n *surveyed) int { return n.Rights - n.Leaving })
 	c.Min = min(c.Min, rights)
-	c.Need = min(max(o.Floor, c.Urgent, s.claims.need.Update(s.Now, need, patience)), rights)
-	c.Want = min(max(c.Need, s.claims.want.Update(s.Now, want, max(patience, tuning.HeadroomPatience))), rights)
+	demanded := s.claims.need.Update(s.Now, need, patience) + s.total(func(n *surveyed) int { return n.Ending })
+	c.Urgent, c.Need = min(s.want, demanded), min(max(o.Floor, demanded), rights)
+	c.Want = min(max(c.Need, s.claims.want.Update(s.Now, want, patience)), rights)
 	if r.lowest >= c.Priority {
 		c.Want = c.Need
 	}
@@ -170,7 +171,7 @@ func (s *survey) divideMinimum() []int {
 	for i, n := range s.members {
 		claims[i].Cap = n.kept()
 	}
-	if s.hold.Instances <= s.fn.Min && s.pins == nil {
+	if s.fn.KeepsOnlyMinimum(s.hold) {
 		return share.Divide(share.Everything, claims)
 	}
 	if s.plan.Keep == nil { // the lead cannot tell what other sites have
@@ -183,16 +184,28 @@ func (s *survey) divideMinimum() []int {
 func (s *survey) foreseeNeed(endTime time.Duration) float64 {
 	load := s.entry.Add(s.imported)
 	ahead := 2*tuning.ReactionTime + endTime + s.startTime
-	busy := demand.Busy(s.claims.foresight.Rate(s.Now, load, ahead), s.service, ahead, s.open, s.claimed)
-	busy += max(0, max(s.plan.Inflow, s.plan.Overflow)-s.imported.Once*s.service.Seconds())
+	busyAt := func(rate float64) float64 { return demand.Busy(rate, s.service, ahead, s.open, s.claimed) }
+	rate := s.claims.foresight.Rate(s.Now, load, ahead)
+	busy := busyAt(s.claims.level.Believed(s.Now, load, rate))
+	chance := demand.Staff(busyAt(rate)) - demand.Staff(busy) // may start instances, but is no reason to end another's
+
+	if s.plan.Inflow == 0 {
+		s.claims.noInflowAt = s.Now
+	}
+	inflow := s.plan.Overflow
+	if s.Now > s.claims.noInflowAt+tuning.InflowPatience {
+		inflow = max(inflow, s.plan.Inflow)
+	}
+	busy += max(0, inflow-s.imported.Once*s.service.Seconds())
+
 	servedElsewhere := len(s.plan.Spill) > 0 && busy < tuning.ImportThreshold && !slices.ContainsFunc(s.members, (*surveyed).equipped)
 	switch {
 	case !s.policy.Automatic() || servedElsewhere:
 		return 0
 	case s.coresFull:
-		return min(demand.Staff(busy), float64(s.want))
+		return s.need
 	}
-	return min(demand.Staff(busy), float64(s.fn.Quota))
+	return min(max(demand.Staff(busy), s.need-chance), float64(s.fn.Quota))
 }
 
 // takeAllotment takes what was free before the division too.
@@ -224,7 +237,8 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 		n.room = max(n.vacant, reach[n.index])
 		n.runnable = min(n.runnable, float64(n.room))
 	}
-	s.unbounded, s.want = s.want, min(s.want, s.total(func(n *surveyed) int { return n.room }))
+	room, vacant := s.total(func(n *surveyed) int { return n.room }), s.total(func(n *surveyed) int { return n.vacant })
+	s.unbounded, s.want = s.want, min(s.want, room, max(vacant, s.claim.Total(), s.claim.Urgent, 1))
 }
 
 // limit is Limit, with the room that other functions' instances are about to leave.

@@ -37,7 +37,8 @@ func (s *survey) size() {
 	if !s.sized && s.startsSlowly() { // a new planner cannot tell how lately they were needed
 		need = max(need, float64(s.total((*surveyed).lasting)))
 	}
-	s.sized, s.want = true, s.steady.Update(s.Now, min(need, float64(room)), s.startTime)
+	s.need = min(need, float64(room))
+	s.sized, s.want = true, s.steady.Update(s.Now, s.need, s.startTime)
 	if s.Now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
 	}

@@ -85,8 +85,9 @@ type survey struct {
 	prepare         int           // instances to have images and rights for
 
 	claim       allot.Claim
-	unbounded   int // want, were it not for other functions
-	furtherRoom int // that it could take from them, beyond its members' room
+	need        float64 // want, before it is steadied
+	unbounded   int     // want, were it not for other functions
+	furtherRoom int     // that it could take from them, beyond its members' room
 }
 
 type surveyed struct {

@@ -111,8 +111,10 @@ const SlowStartFill = 0.7
 
 // Priority. journal/decisions/priority.md has the evidence.
 const (
-	// HeadroomPatience stands in for the start time of quicker functions, in how long a higher priority keeps room from them.
-	HeadroomPatience = 250 * time.Millisecond
+	// ClaimPatience stands in for the start time of quicker functions, in how long room is kept from them.
+	ClaimPatience = 250 * time.Millisecond
+	// InflowPatience is how long the lead must have expected other sites' load, before room is taken for it.
+	InflowPatience = 300 * time.Millisecond
 	// YieldLasts is how long lower priorities go on yielding after the cores were last full.
 	YieldLasts = 2 * time.Second
 	// KeptSlots is the share of a node's link slots that a function leaves to active ones of a higher priority.

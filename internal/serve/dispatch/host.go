@@ -57,6 +57,12 @@ func (in *instance) TakesNext() bool {
 	return able && !in.slow && in.overdue == 0
 }
 
+func (in *instance) Abandon() {
+	if in.cancelStart != nil {
+		in.cancelStart()
+	}
+}
+
 func (in *instance) Retiring() {
 	if in.overdue > 0 && (poll.Closed(in.process.Retiring()) || poll.Closed(in.process.Gone())) {
 		in.Retired = runtime.ErrTimeout.Error()

@@ -60,6 +60,8 @@ type instance struct {
 	traced     bool // it shows, or will, what requests read
 	unseen     int  // requests that it has served since its trace was looked at
 
+	cancelStart context.CancelFunc // nil until its start has begun
+
 	limits    streamLimits
 	streams   openStreams
 	retiredAt time.Time
@@ -166,6 +168,9 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, limit)
 	defer cancel()
+	p.mu.Lock()
+	in.cancelStart = cancel
+	p.mu.Unlock()
 	spec := runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }}
 	spec.Yield = p.underLoad()
 	if in.ahead != nil {
