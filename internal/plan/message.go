@@ -324,7 +324,7 @@ type SitePlan struct {
 	Overflow float64 `cbor:",omitempty"`
 	// Inflow is the same by the forecast of their rates.
 	Inflow float64 `cbor:",omitempty"`
-	// Min is the part of the site's floor that makes up the function's minimum.
+	// Min is the site's part of the function's minimum.
 	Min int `cbor:",omitempty"`
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool

@@ -7,8 +7,9 @@ import (
 	"github.com/forktree/forktree/internal/plan/share"
 )
 
-// planClaims tells each site what it cannot see of the function's claim to its room: how much of
-// its floor is the minimum, which no priority takes, and the load that other sites will send it.
+// planClaims tells each site what it cannot see of the function's claim to its room: its part of the minimum, which
+// comes before any priority, and the load that other sites will send it. The minimum stays with
+// the instances that there are, so that nobody gives up room for one that is merely moving.
 func (c *census) planClaims() {
 	for _, s := range c.counted {
 		s.plan.Inflow = max(0, s.load-max(s.Own, s.busy(cmp.Or(s.Lookahead, time.Second), c.calmService)))
@@ -18,7 +19,9 @@ func (c *census) planClaims() {
 	}
 	claims := make([]share.Claim, len(c.counted))
 	for _, limit := range []func(*counted) int{
-		func(s *counted) int { return min(s.plan.Outlook.Floor, s.Lasting) },
+		func(s *counted) int { return s.Kept },
+		func(s *counted) int { return s.Lasting },
+		func(s *counted) int { return min(s.Live, s.Room) },
 		func(s *counted) int { return s.plan.Outlook.Floor },
 	} {
 		for i, s := range c.counted {
