@@ -96,6 +96,7 @@ type Function struct {
 	Priority   int           // the higher gets room first
 	Calls      []string      // the functions that it may call
 	Staged     int           // instances to have images and rights in place for, ahead of any demand
+	Due        int           // of those, the ones whose room is to be cleared now
 	Scheduled  int           // instances that the windows of the next day ask for
 	EverySite  bool          // each site keeps a copy of the image
 	Idle       time.Duration // without requests, before a site's last instance goes

@@ -326,6 +326,8 @@ type SitePlan struct {
 	Inflow float64 `cbor:",omitempty"`
 	// Min is the site's part of the function's minimum.
 	Min int `cbor:",omitempty"`
+	// Due is its part of Function.Due.
+	Due int `cbor:",omitempty"`
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.

@@ -260,7 +260,7 @@ func (l *lead) chooseFunctions(now time.Duration) []*plan.Function {
 		functions = l.agenda.Take(now)
 	}
 	functions = slices.DeleteFunc(functions, func(fn *plan.Function) bool {
-		if l.holds.Current(now, fn.Name).Instances > 0 {
+		if l.holds.Current(now, fn.Name).Instances > 0 || fn.Due > 0 {
 			l.agenda.Wake(now, fn.Name)
 		}
 		awaited := func(p *plannerState) bool { return p.Report.Partial && p.summaries.Get(fn.Name) == nil }

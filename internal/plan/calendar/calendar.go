@@ -15,6 +15,8 @@ const (
 	// Lead is how long before a window its instances are started. It covers
 	// the planners' idle periods, and clocks that are a few seconds apart.
 	Lead = 10 * time.Second
+	// clearing is how long before that their room is cleared. It is the longest grace that another function may have.
+	clearing = 20 * time.Second
 	// horizon is how long before a window it counts in the choice of standby images.
 	horizon = 24 * time.Hour
 )
@@ -71,6 +73,7 @@ func (w Window) Phase(now time.Time) Phase {
 type Demand struct {
 	Min    int // to run
 	Staged int // to be able to start without moving an image
+	Due    int // of those, to clear room for, as their window is about to open
 	Coming int // in windows that are open, or open within a day
 }
 
@@ -88,6 +91,9 @@ func At(now time.Time, windows []Window, startTime time.Duration) (d Demand) {
 			d.Staged += w.Instances
 		case Staging:
 			d.Staged += w.Instances
+			if w.Phase(now.Add(clearing)) != Staging {
+				d.Due += w.Instances
+			}
 		}
 	}
 	return d

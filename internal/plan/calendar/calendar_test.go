@@ -12,15 +12,16 @@ func TestWindowsAreStagedOpenedAndSummed(t *testing.T) {
 		{Instances: 3, Start: ten.Add(30 * time.Minute), End: ten.Add(2 * time.Hour)},
 	}
 	for after, want := range map[time.Duration]Demand{
-		-horizon:          {},
-		-DefaultStage - 1: {Coming: 13},
-		-DefaultStage:     {Staged: 10, Coming: 13},
-		-Lead - 1:         {Staged: 10, Coming: 13},
-		-Lead:             {10, 10, 13},
-		29 * time.Minute:  {10, 10, 13},
-		30 * time.Minute:  {13, 13, 13},
-		time.Hour:         {3, 3, 3},
-		2 * time.Hour:     {},
+		-horizon:             {},
+		-DefaultStage - 1:    {Coming: 13},
+		-DefaultStage:        {Staged: 10, Coming: 13},
+		-Lead - clearing - 1: {Staged: 10, Coming: 13},
+		-Lead - 1:            {Staged: 10, Due: 10, Coming: 13},
+		-Lead:                {10, 10, 0, 13},
+		29 * time.Minute:     {10, 10, 0, 13},
+		30 * time.Minute:     {13, 13, 0, 13},
+		time.Hour:            {3, 3, 0, 3},
+		2 * time.Hour:        {},
 	} {
 		if got := At(ten.Add(after), windows, 0); got != want {
 			t.Errorf("at %v: got %+v, want %+v", after, got, want)

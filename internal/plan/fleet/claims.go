@@ -13,6 +13,7 @@ import (
 func (c *census) planClaims() {
 	for _, s := range c.counted {
 		s.plan.Inflow = max(0, s.load-max(s.Own, s.busy(cmp.Or(s.Lookahead, time.Second), c.calmService)))
+		s.plan.Due = s.staged * c.fn.Due / max(c.fn.Staged, 1)
 	}
 	if c.fn.Min == 0 {
 		return

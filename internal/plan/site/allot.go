@@ -145,9 +145,11 @@ func (s *survey) makeClaim(r rivals) {
 
 	need := s.foreseeNeed(r.end)
 	want := need
-	if r.lowest < c.Priority && r.end > demand.NearFuture {
+	switch {
+	case s.startsSlowly(): // it is sized with headroom
+	case r.end > demand.NearFuture:
 		want /= tuning.SlowStartFill
-	} else if r.lowest < c.Priority {
+	default:
 		want /= tuning.Utilization
 	}
 	if need == 0 && s.want == 0 { // an idle function's last order stands for long
@@ -158,7 +160,7 @@ func (s *survey) makeClaim(r rivals) {
 	rights := s.total(func(n *surveyed) int { return n.Rights - n.Leaving })
 	c.Min = min(c.Min, rights)
 	demanded := s.claims.need.Update(s.Now, need, patience) + s.total(func(n *surveyed) int { return n.Ending })
-	c.Urgent, c.Need = min(s.want, demanded), min(max(o.Floor, demanded), rights)
+	c.Urgent, c.Need = min(s.want, demanded), min(max(o.Floor, s.plan.Due, demanded), rights)
 	c.Want = min(max(c.Need, s.claims.want.Update(s.Now, want, patience)), rights)
 	if r.lowest >= c.Priority {
 		c.Want = c.Need
