@@ -15,12 +15,17 @@ import (
 )
 
 func TestCheckoutLosesNothingToBrowsingThatHasFilledTheFleet(t *testing.T) {
-	for _, priority := range []int{10, 0} {
+	for name, change := range map[string]func(*Options){
+		"as it is":           func(*Options) {},
+		"as equals":          func(o *Options) { o.Scenario.Functions[o.Scenario.FunctionIndex("checkout")].Priority = 0 },
+		"with little memory": func(o *Options) { o.Scenario.Fleet.NodeMemoryMB = 1000 },
+		"with slow ends":     func(o *Options) { o.Costs.Exit = 200 * time.Millisecond },
+	} {
 		o := options(t, "two-tenants-16", policy.Default)
-		o.Scenario.Functions[o.Scenario.FunctionIndex("checkout")].Priority = priority
+		change(&o)
 		r := run(t, o)
 		if checkout, browse := r.Functions["checkout"], r.Functions["browse"]; checkout.LostPct > 0.1 || browse.LostPct > 65 {
-			t.Errorf("with priority %d the checkout loses %.2f%%, and browsing %.0f%%", priority, checkout.LostPct, browse.LostPct)
+			t.Errorf("%s, the checkout loses %.2f%%, and browsing %.0f%%", name, checkout.LostPct, browse.LostPct)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type claimState struct {
 	noInflowAt time.Duration
 	need, want demand.Steady
 
+	crampedUntil time.Duration // a node's refusal may be for want of memory
+
 	endTime time.Duration     // that its instances have lately taken to make way
 	ending  map[string]ending // by node
 
@@ -137,7 +139,10 @@ func (s *survey) makeClaim(r rivals) {
 		if n.Copy != plan.Arriving { // or it is paid for
 			place.ImageBytes = s.fn.ImageBytes
 		}
-		if n.Refusal != "" {
+		if n.Live == 0 && n.Heat.FreeMemory < place.ImageBytes {
+			s.claims.crampedUntil = s.Now + tuning.RefusalLasts
+		}
+		if n.Refusal != "" && s.Now >= s.claims.crampedUntil { // or it is the allotment that will cure it
 			place.Most = min(place.Most, n.Live)
 		}
 		c.Places[n.index] = place

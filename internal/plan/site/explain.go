@@ -55,7 +55,7 @@ func (s *survey) describeClaim() string {
 	if s.plan.Min > 0 {
 		text += fmt.Sprintf(", with a minimum of %d", s.plan.Min)
 	}
-	if s.claim.Held > s.plan.Min {
+	if s.hold.Instances > 0 && s.claim.Held > s.plan.Min {
 		text += fmt.Sprintf(", with a hold of %d", s.claim.Held)
 	}
 	return text
