@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
 )
@@ -72,14 +73,17 @@ func summarize(status *apiv1.StatusResponse, fn *apiv1.Function) (summary, error
 			s.Readiness, s.readiness = text, r.Text
 		}
 	}
+	if err := json.Unmarshal(fn.ManifestJson, &s.Manifest); err != nil {
+		return s, err
+	}
 	listed := map[string]bool{}
 	for _, member := range status.Members {
-		if answers[member.Name] && !listed[member.Site] {
+		if answers[member.Name] && !listed[member.Site] && !s.Manifest.Private {
 			listed[member.Site] = true
 			s.URLs = append(s.URLs, member.GatewayUrl+"/function/"+fn.Name+"/")
 		}
 	}
-	return s, json.Unmarshal(fn.ManifestJson, &s.Manifest)
+	return s, nil
 }
 
 func fetchSummaries(cmd *cobra.Command) ([]summary, error) {
@@ -183,6 +187,9 @@ func (s summary) print(w io.Writer) error {
 	}
 	row("Name", "%s", s.Name)
 	row("URLs", "%s", firstOf(s.URLs, 3))
+	if fn.Private {
+		row("Private", "only functions that list it under calls reach it, at http://%s%s/", fn.Name, abi.CallSuffix)
+	}
 	row("Hosts", "%s", strings.Join(fn.Hosts, ", "))
 	row("Cloned", "%s", describeCloning(fn))
 	row("Snapshot", "%s (%s), %s of memory, %s on the wire, stored on %s", shortID(s.Snapshot), fn.Runtime,
@@ -195,7 +202,7 @@ func (s summary) print(w io.Writer) error {
 	row("Idempotent", "%t", fn.Idempotent)
 	row("Sample", "%s %s", fn.Sample.Method, fn.Sample.Path)
 	row("Environment", "%s", strings.Join(slices.Sorted(maps.Keys(fn.Env)), ", "))
-	row("May call", "%s", strings.Join(fn.AllowHosts, ", "))
+	row("May call", "%s", strings.Join(fn.ReachableHosts(), ", "))
 	for _, host := range slices.Sorted(maps.Keys(fn.ConnectionLimits)) {
 		row("Connections", "at most %d to %s from the whole fleet", fn.ConnectionLimits[host], host)
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/manifest"
@@ -39,7 +40,7 @@ func invokeCommand() *cobra.Command {
 		Long: `Send a function one request through a node's gateway, and print the answer.
 The request is the manifest's sample, with whatever parts you replace. A status
 of 400 or above is a failure. With --json, a body that is not UTF-8 is exact
-only in body_base64.`,
+only in body_base64. A private function is reached through the control port.`,
 		Example: `  forktree invoke checkout
   forktree invoke checkout --data @order.json --include
   forktree invoke checkout --node s1-n0 --json`,
@@ -76,25 +77,11 @@ only in body_base64.`,
 		if !deployed {
 			return noSuchFunction(args[0])
 		}
-		if fn.Private {
-			return fmt.Errorf("%s is private, so no gateway serves it; invoke a function that lists it under calls", fn.Name)
-		}
 		request := fn.Sample
 		if err := o.override(cmd, &request); err != nil {
 			return err
 		}
-		members, err := cluster.Members(cmd.Context())
-		if err != nil {
-			return err
-		}
-		gateway, err := findGateway(members, o.node)
-		if err != nil {
-			return err
-		}
-		if request.Path, err = addressTo(args[0], request, gateway, members, specs); err != nil {
-			return err
-		}
-		response, body, err := send(cmd.Context(), gateway, request, o.wait)
+		response, body, err := o.deliver(cmd.Context(), cluster, specs, fn.Name, request)
 		if err != nil {
 			return err
 		}
@@ -107,6 +94,35 @@ only in body_base64.`,
 		return nil
 	}
 	return cmd
+}
+
+// deliver goes by a gateway, or for a private function by the control port.
+func (o invokeOptions) deliver(
+	ctx context.Context, cluster *client.Client, specs map[string]manifest.Function, function string, request manifest.Request,
+) (*http.Response, []byte, error) {
+	if specs[function].Private {
+		if o.node != "" {
+			return nil, nil, usagef("%s is private, so no node's gateway serves it; leave --node out", function)
+		}
+		transport, controlURL, err := cluster.Invoker(ctx, function)
+		if err != nil {
+			return nil, nil, err
+		}
+		request.Header.Set("Host", cmp.Or(request.Header.Get("Host"), function+abi.CallSuffix))
+		return sendBy(ctx, transport, controlURL, request, o.wait)
+	}
+	members, err := cluster.Members(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	gateway, err := findGateway(members, o.node)
+	if err != nil {
+		return nil, nil, err
+	}
+	if request.Path, err = addressTo(function, request, gateway, members, specs); err != nil {
+		return nil, nil, err
+	}
+	return send(ctx, gateway, request, o.wait)
 }
 
 func manifests(ctx context.Context, cluster *client.Client) (map[string]manifest.Function, error) {
@@ -200,6 +216,12 @@ func findGateway(response *apiv1.MembersResponse, node string) (string, error) {
 // that names an instance is the function's own answer.
 func send(ctx context.Context, gatewayURL string, request manifest.Request, wait time.Duration) (*http.Response, []byte, error) {
 	transport := &http.Transport{ResponseHeaderTimeout: 5 * time.Minute, DisableKeepAlives: true}
+	return sendBy(ctx, transport, gatewayURL, request, wait)
+}
+
+func sendBy(
+	ctx context.Context, transport http.RoundTripper, gatewayURL string, request manifest.Request, wait time.Duration,
+) (*http.Response, []byte, error) {
 	for giveUp := time.Now().Add(wait); ; time.Sleep(250 * time.Millisecond) {
 		var connected atomic.Bool
 		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})

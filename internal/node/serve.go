@@ -38,7 +38,7 @@ func (n *node) serve(stop context.Context) error {
 	go n.fenceDeadNodes(fencing)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events,
-		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain,
+		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain, Calls: n.calls,
 		Publisher: publisher, Peers: n.peers, Metrics: scrape, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
 	})
 

@@ -1,15 +1,19 @@
 package calls_test
 
 import (
+	"fmt"
 	"net/url"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/sys/cores"
 )
 
-// BenchmarkCall times one request at a time. What a call adds is its line less that of "none".
+// BenchmarkCall has one client, and then many. What a call adds is its line less that of "none".
 func BenchmarkCall(b *testing.B) {
+	const lanes = 32
 	for _, language := range []string{"go", "node"} {
 		b.Run(language, func(b *testing.B) {
 			s := newShop(b, language, []int{2})
@@ -20,7 +24,7 @@ func BenchmarkCall(b *testing.B) {
 				if name == checkout.Name {
 					fn = checkout
 				}
-				fn.Quota, fn.DirtyBudgetBytes = 1, 256<<20
+				fn.Quota, fn.Concurrency, fn.DirtyBudgetBytes = 1, lanes, 256<<20
 				s.deploy(fn)
 				s.place(name, node)
 			}
@@ -31,15 +35,9 @@ func BenchmarkCall(b *testing.B) {
 				for range 3000 {
 					s.ask("checkout", way[1], nil)
 				}
-				b.Run(way[0], func(b *testing.B) {
-					before := s.nodesCPU()
-					for b.Loop() {
-						if l := s.ask("checkout", way[1], nil); l.Error != "" || l.Status > 200 {
-							b.Fatal(l)
-						}
-					}
-					b.ReportMetric(float64((s.nodesCPU()-before).Microseconds())/float64(b.N), "node-µs/op")
-				})
+				for _, clients := range []int{1, lanes} {
+					b.Run(fmt.Sprint(way[0], "/", clients), func(b *testing.B) { s.timeRequests(b, way[1], clients) })
+				}
 			}
 		})
 	}
@@ -54,4 +52,22 @@ func (s *shop) nodesCPU() (total time.Duration) {
 		total += used
 	}
 	return total
+}
+
+func (s *shop) timeRequests(b *testing.B, query string, clients int) {
+	before := s.nodesCPU()
+	var sent atomic.Int64
+	var all sync.WaitGroup
+	for range clients {
+		all.Go(func() {
+			for sent.Add(1) <= int64(b.N) {
+				if l := s.ask("checkout", query, nil); l.Name == "" || l.Error != "" || l.Status > 200 {
+					b.Error(l)
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+	b.ReportMetric(float64((s.nodesCPU()-before).Microseconds())/float64(b.N), "node-µs/op")
 }

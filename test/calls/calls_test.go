@@ -50,6 +50,14 @@ func TestCallsReachPrivateFunctionsWithTheirCallersTerms(t *testing.T) {
 			forged.Set("Host", host)
 			s.expect(s.ask("rates", "", forged), "unknown_function")
 		}
+		for command, want := range map[string]string{
+			"invoke pricing --path /?to=rates --data order": `"Name":"rates"`,
+			"describe rates": "http://rates.forktree.internal/",
+		} {
+			if said := s.run(command); !strings.Contains(said, want) || strings.Contains(said, "/function/") {
+				t.Errorf("%s said: %s", command, said)
+			}
+		}
 		s.expect(s.ask("checkout", "to=absent", nil), "checkout unknown_function")
 		unlisted := s.expect(s.ask("checkout", "to=rates", nil), "checkout error")
 		if want := map[string]string{"go": "add it to calls", "node": "ENOTFOUND"}[s.language]; !strings.Contains(unlisted.Error, want) {
@@ -176,4 +184,34 @@ func TestCallsOfOneInstancesRequestsAreNotMixedUp(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCallsFollowCanariesAndRollbacks(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "go", []int{2})
+	checkout, pricing := s.function("checkout", "pricing"), s.function("pricing")
+	warnings := clustertest.Deploy(t, s.Cluster, checkout, s.artifact(checkout)).Warnings
+	if !strings.Contains(strings.Join(warnings, "\n"), "pricing, which is not deployed") {
+		t.Errorf("the deploy warned of %q", warnings)
+	}
+	s.deploy(pricing)
+	pricing.Private, pricing.Env = true, map[string]string{"NAME": "canary"}
+	if _, err := s.Client().DeployShare(t.Context(), pricing, s.artifact(pricing), new(int32(30)), nil); err != nil {
+		t.Fatal(err)
+	}
+	eventually := func(function, query, path string) {
+		t.Helper()
+		clustertest.Eventually(t, func() error { return s.check(function, query, path) })
+	}
+	eventually("checkout", "to=pricing", "checkout canary")
+	eventually("checkout", "to=pricing", "checkout pricing")
+	eventually("pricing", "", "unknown_function")
+
+	pricing.Env = map[string]string{"NAME": "release"}
+	s.run("rollback pricing")
+	s.deploy(pricing)
+	eventually("checkout", "to=pricing", "checkout release")
+	s.run("rollback pricing")
+	eventually("checkout", "to=pricing", "checkout pricing")
+	s.expect(s.ask("pricing", "", nil), "unknown_function") // though that revision was public
 }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -28,6 +30,8 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // patience only matters to a test that is going to fail.
 const patience = 90 * time.Second
+
+var client = &http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 // A link is the answer of a function in testdata, or one of the platform's errors.
 type link struct {
@@ -146,7 +150,7 @@ func (s *shop) send(node, function, query string, header http.Header) (*link, er
 	if header != nil {
 		request.Header, request.Host = header, header.Get("Host")
 	}
-	response, err := (&http.Client{Timeout: patience}).Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -223,4 +227,15 @@ func (s *shop) check(function, query, path string) error {
 		return fmt.Errorf("the request went %q, not %q: %v", l.path(), path, l)
 	}
 	return nil
+}
+
+func (s *shop) run(command string) string {
+	s.t.Helper()
+	cmd := exec.Command(clustertest.Binary(s.t), strings.Fields(command)...)
+	cmd.Env = append(os.Environ(), "FORKTREE_HOME="+s.Home())
+	said, err := cmd.CombinedOutput()
+	if err != nil {
+		s.t.Fatalf("%s: %v: %s", command, err, said)
+	}
+	return string(said)
 }

@@ -75,6 +75,7 @@ func TestCallsMayBeStreamsAndGRPC(t *testing.T) {
 		}
 	}
 	expectLine("gRPC", open("GET", "/grpc", nil, nil), "[7 1 100000]")
+	expectLine("a path that gateways answer for balancers", open("GET", "/healthz", nil, nil), "ok")
 	expectLine("an upload", open("POST", "/upload", nil, strings.NewReader(strings.Repeat("x", 900_000))), "900000")
 	if size, err := io.Copy(io.Discard, open("GET", "/download?size=20000000", nil, nil)); size != 20_000_000 || err != nil {
 		t.Errorf("a download ended after %d bytes: %v", size, err)

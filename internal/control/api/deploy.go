@@ -47,6 +47,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	defer artifact.release()
 
 	progress := progressStream{stream: stream}
+	warnOfMissingCallees(s.config.Catalog.View(), fn, runtime.Progress(progress.send).Warn) // first, since that may fail the sample
 	published, err := s.config.Publisher.Deploy(ctx, fn, artifact.content, rollout, progress.send)
 	if err != nil {
 		slog.Warn("a deploy failed", "function", fn.Name, "err", err)

@@ -48,6 +48,7 @@ func (s *Server) AddWindow(ctx context.Context, request *apiv1.AddWindowRequest)
 	added := s.describeWindow(asked.Function, w)
 	status := s.takeCensusOf(ctx, asked.Function)
 	added.Warnings = append(shortfallTexts(status, asked.Function), lostSiteWarnings(s.config.Catalog.View(), status, asked.Function, w)...)
+	added.Warnings = append(added.Warnings, unscheduledCallees(s.config.Catalog.View(), asked.Function, w)...)
 	return added, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/peer/wallclock"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -43,6 +44,7 @@ type Config struct {
 	Publisher  *publish.Publisher
 	Peers      *Peers
 	Metrics    http.Handler
+	Calls      *calls.Listener
 	// Hosts and Domain are as in gateway.Hosts.
 	Hosts  map[string]string
 	Domain string
@@ -81,6 +83,7 @@ func (s *Server) Control() http.Handler {
 	private.Handle(apiv1.NewNodeServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
+	private.HandleFunc("POST "+apiv1.InvokePath+"{function}", s.invoke)
 	private.Handle("GET /metrics", s.config.Metrics)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -37,7 +37,7 @@ func (g *Gateway) Handle(x *Exchange) {
 	uri, host := x.Target()
 	directory := g.directory.Load()
 	f, rest, ok := directory.find(x)
-	x.last = x.last || g.draining.Load()
+	x.last = x.last || g.draining.Load() && x.from == nil // an instance has no other node to turn to
 	if x.unreadable == nil && x.from == nil && (isHealthCheck(uri) || !ok || f == nil || f.lacksWebSocket(x)) {
 		defer x.account.assign(x.owner)
 		g.paceOwnAnswer(x, host)
@@ -45,7 +45,7 @@ func (g *Gateway) Handle(x *Exchange) {
 	switch {
 	case x.unreadable != nil:
 		x.unreadable.write(x, id)
-	case isHealthCheck(uri):
+	case isHealthCheck(uri) && x.from == nil:
 		g.answerHealthCheck(x, uri, id)
 	case !ok:
 		notFound.write(x, id)
