@@ -15,7 +15,10 @@ import (
 )
 
 // Functions implements FleetService.
-func (s *Server) Functions(context.Context, *apiv1.FunctionsRequest) (*apiv1.FunctionsResponse, error) {
+func (s *Server) Functions(_ context.Context, request *apiv1.FunctionsRequest) (*apiv1.FunctionsResponse, error) {
+	if request.Ping {
+		return &apiv1.FunctionsResponse{Stopping: s.stopping.Load()}, nil
+	}
 	return &apiv1.FunctionsResponse{Functions: describeFunctions(s.config.Catalog.View()), Stopping: s.stopping.Load()}, nil
 }
 

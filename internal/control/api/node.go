@@ -82,7 +82,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 	for _, id := range s.config.Depot.Verifying() { // first, so that one that is verified meanwhile is not missed
 		status.Unverified = append(status.Unverified, id.String())
 	}
-	for _, id := range slices.DeleteFunc(s.config.Publisher.Copies(), unasked) {
+	for _, id := range s.config.Publisher.CopiesAmong(slices.DeleteFunc(s.config.Depot.Stored(), unasked)) {
 		status.Stored = append(status.Stored, id.String())
 	}
 	return status, nil

@@ -168,8 +168,11 @@ func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []st
 func (p *Publisher) HasCopy(id snapshot.ID) bool { return p.shelf.sound(id) }
 
 // Copies lists this node's stored copies that have been verified, and look untouched since.
-func (p *Publisher) Copies() []snapshot.ID {
-	return slices.DeleteFunc(p.config.Depot.Stored(), p.shelf.touched)
+func (p *Publisher) Copies() []snapshot.ID { return p.CopiesAmong(p.config.Depot.Stored()) }
+
+// CopiesAmong is Copies for a part of the depot's stored copies. It overwrites the list.
+func (p *Publisher) CopiesAmong(stored []snapshot.ID) []snapshot.ID {
+	return slices.DeleteFunc(stored, p.shelf.touched)
 }
 
 // Fit says whether this node can clone a snapshot.

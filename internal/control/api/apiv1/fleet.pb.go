@@ -1197,7 +1197,9 @@ func (x *ExplainResponse) GetUnreachable() []*Unreachable {
 }
 
 type FunctionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leave the functions out, for a caller that only asks whether the node is there.
+	Ping          bool `protobuf:"varint,1,opt,name=ping,proto3" json:"ping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,6 +1232,13 @@ func (x *FunctionsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FunctionsRequest.ProtoReflect.Descriptor instead.
 func (*FunctionsRequest) Descriptor() ([]byte, []int) {
 	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FunctionsRequest) GetPing() bool {
+	if x != nil {
+		return x.Ping
+	}
+	return false
 }
 
 type FunctionsResponse struct {
@@ -2413,8 +2422,9 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x0fExplainResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.forktree.v1.EventR\x06events\x121\n" +
 	"\binstance\x18\x02 \x01(\v2\x15.forktree.v1.InstanceR\binstance\x12:\n" +
-	"\vunreachable\x18\x03 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\"\x12\n" +
-	"\x10FunctionsRequest\"d\n" +
+	"\vunreachable\x18\x03 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\"&\n" +
+	"\x10FunctionsRequest\x12\x12\n" +
+	"\x04ping\x18\x01 \x01(\bR\x04ping\"d\n" +
 	"\x11FunctionsResponse\x123\n" +
 	"\tfunctions\x18\x01 \x03(\v2\x15.forktree.v1.FunctionR\tfunctions\x12\x1a\n" +
 	"\bstopping\x18\x02 \x01(\bR\bstopping\"\xbb\x01\n" +

@@ -43,7 +43,7 @@ func NewNode(url, apiToken string) *Node {
 func (n *Node) ping(ctx context.Context, patience time.Duration) (stopping bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, err := n.Functions(ctx, &apiv1.FunctionsRequest{})
+	response, err := n.Functions(ctx, &apiv1.FunctionsRequest{Ping: true})
 	return response.GetStopping(), err
 }
 
