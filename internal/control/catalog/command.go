@@ -68,7 +68,7 @@ type change struct {
 	// yieldsTo are further keys and prefixes whose change refuses the command.
 	yieldsTo []string
 	// reads are the keys that decide looks at. If lastCommandKey is among them, it
-	// may also rely on View for whatever only commands change.
+	// may also rely on View for whatever only commands change. So it may for what hostClaimsKey or secretDeletionsKey marks.
 	reads  []string
 	decide decision // it need not recognise its own earlier write
 }
@@ -91,8 +91,10 @@ func (c *Catalog) apply(ctx context.Context, cmd Command, ch change) error {
 		case slices.ContainsFunc(rivals, func(key string) bool { return slices.ContainsFunc(r.records[key], later) }):
 			return nil, fmt.Errorf("%s %w", ch.what, ErrOvertaken)
 		}
-		if err := c.AwaitFleet(ctx, r.get(lastCommandKey).GetModRevision()); err != nil {
-			return nil, err
+		for _, key := range []string{lastCommandKey, hostClaimsKey, secretDeletionsKey} {
+			if err := c.AwaitFleet(ctx, r.get(key).GetModRevision()); err != nil {
+				return nil, err
+			}
 		}
 		writes, err := ch.decide(r)
 		if err != nil {

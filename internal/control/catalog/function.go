@@ -163,10 +163,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		fences = append(fences, fenceKey(node))
 	}
 	reads := append([]string{key, holdKey(spec.Name)}, fences...)
-	_, exists := c.View().Functions[spec.Name]
-	if len(spec.SecretsUsed()) > 0 || len(spec.Hosts) > 0 || rollout.Domain != "" && !exists {
-		reads = append(reads, lastCommandKey)
-	}
+	reads = append(reads, c.View().rivalsOf(spec, rollout.Domain)...)
 	release := releaseChange(spec.Name, reads, func(r *reading) ([]clientv3.Op, error) {
 		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
 			return nil, ErrFenced
@@ -195,7 +192,9 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			}
 		}
 		var writes []clientv3.Op
+		hostsBefore := old.Spec.Hosts
 		if old.Deleted {
+			hostsBefore = nil
 			writes = c.endHolds(r, spec.Name) // a node that is cut off may have taken one since the deletion
 			if old, err = old.revive(spec.Quota); err != nil {
 				return nil, err
@@ -213,6 +212,9 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		}
 		next = successor(old, revision, rollout.Percent)
 		writes = append(writes, putFunction(key, next))
+		if slices.ContainsFunc(next.Spec.Hosts, func(host string) bool { return !slices.Contains(hostsBefore, host) }) {
+			writes = append(writes, put(hostClaimsKey, spec.Name))
+		}
 		if missing := next.Minted - old.Minted; missing > 0 {
 			writes = append(writes, put(parcelKey(c.self.Name, spec.Name, newID()), missing))
 		}

@@ -3,9 +3,24 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/forktree/forktree/internal/manifest"
 )
+
+// rivalsOf returns keys that change whenever a command may have made CheckSecrets, CheckHosts or CheckDomain fail.
+func (v *View) rivalsOf(fn manifest.Function, domain string) (keys []string) {
+	if len(fn.SecretsUsed()) > 0 {
+		keys = append(keys, secretDeletionsKey)
+	}
+	if _, exists := v.Functions[fn.Name]; len(fn.Hosts) > 0 || domain != "" && !exists {
+		keys = append(keys, hostClaimsKey)
+	}
+	if slices.ContainsFunc(fn.Hosts, func(host string) bool { return strings.HasSuffix(host, "."+domain) }) {
+		keys = append(keys, lastCommandKey) // any new function may have that name
+	}
+	return keys
+}
 
 // CheckHosts fails for a function that claims another's host name.
 func (v *View) CheckHosts(fn manifest.Function) error {

@@ -56,6 +56,13 @@ const (
 	vouchedKey      = root + "vouched"
 )
 
+// These are rewritten by the commands that other functions' deploys must not miss. A deploy that
+// depended on lastCommandKey instead would start again after every other, and might never win.
+const (
+	hostClaimsKey      = subjectsRoot + "host-claims"
+	secretDeletionsKey = subjectsRoot + "secret-deletions"
+)
+
 func memberKey(node string) string      { return membersPrefix + node }
 func functionKey(name string) string    { return functionsPrefix + name }
 func scaleOutKey(id string) string      { return scaleOutsPrefix + id }

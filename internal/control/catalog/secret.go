@@ -59,6 +59,9 @@ func (c *Catalog) changeSecret(ctx context.Context, cmd Command, name string, re
 		what: "secret " + name, subjects: []string{secretSubject(name)}, reads: append(reads, key),
 		decide: func(r *reading) ([]clientv3.Op, error) {
 			write, err := edit(key, r.get(key))
+			if write.IsDelete() {
+				return []clientv3.Op{write, put(secretDeletionsKey, name)}, err
+			}
 			return []clientv3.Op{write}, err
 		},
 	})
