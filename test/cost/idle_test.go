@@ -209,7 +209,8 @@ func newBuyers(cluster *local.Cluster) *buyers {
 
 func (s *buyers) buy(turn int, function string) bool {
 	order := fmt.Sprintf(`{"key":%d}`, turn)
-	response, err := s.client.Post(s.nodes[turn%len(s.nodes)].GatewayURL()+"/function/"+function+"/", "application/json", strings.NewReader(order))
+	url := s.nodes[turn%len(s.nodes)].GatewayURL() + "/function/" + function + "/"
+	response, err := s.client.Post(url, "application/json", strings.NewReader(order))
 	if err != nil {
 		return false
 	}

@@ -98,15 +98,37 @@ func (all *inventories) retain(watched map[string]time.Duration) {
 	}
 }
 
-// Inventory lists the copies of which HasCopy is true.
+// An ownInventory is the answer that all peers get for a while.
+type ownInventory struct {
+	mu     sync.Mutex
+	copies []snapshot.ID
+	at     time.Time
+}
+
+// Inventory lists the copies of which HasCopy was true within the last tick. The caller must not change the list.
 func (p *Publisher) Inventory() []snapshot.ID {
-	return slices.DeleteFunc(p.config.Depot.Stored(), func(id snapshot.ID) bool { return !p.shelf.sound(id) })
+	p.own.mu.Lock()
+	copies, fresh := p.own.copies, time.Since(p.own.at) < p.timing.tick
+	p.own.mu.Unlock()
+	if fresh {
+		return copies
+	}
+	return p.takeInventory()
+}
+
+func (p *Publisher) takeInventory() []snapshot.ID {
+	began := time.Now()
+	copies := slices.DeleteFunc(p.config.Depot.Stored(), func(id snapshot.ID) bool { return !p.shelf.sound(id) })
+	p.own.mu.Lock()
+	defer p.own.mu.Unlock()
+	p.own.copies, p.own.at = copies, began
+	return copies
 }
 
 // askInventory also opens each of this node's own copies.
 func (p *Publisher) askInventory(node string) (ids []snapshot.ID, err error) {
 	if node == p.config.Name {
-		return slices.DeleteFunc(p.Inventory(), p.config.Depot.NeedsVerifying), nil
+		return slices.DeleteFunc(slices.Clone(p.takeInventory()), p.config.Depot.NeedsVerifying), nil
 	}
 	defer p.survive("a probe of "+node, &err)
 	ctx, cancel := context.WithTimeout(context.Background(), p.timing.probe)

@@ -99,6 +99,7 @@ type Publisher struct {
 	warmUps admission
 	// inventories are those of the nodes that store what this one helps to keep.
 	inventories inventories
+	own         ownInventory
 	// republishing admits the warm-ups that no operator has asked for.
 	republishing chan struct{}
 	failures     failures

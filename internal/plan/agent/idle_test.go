@@ -25,6 +25,7 @@ type mall struct {
 	mail      []toyLetter
 	random    *rand.Rand
 	loss      float64
+	encodes   bool            // messages, which takes most of a test's time
 	rates     map[int]float64 // requests a second at each node, by function
 	started   map[int]bool
 	work      mallWork
@@ -136,9 +137,11 @@ func (w *mall) step(n *mallNode, now time.Duration) {
 	}
 	actions := n.Take()
 	for _, envelope := range actions.Send {
-		payload := plan.Encode(envelope.Message)
-		envelope.Message, _ = plan.Decode(payload)
-		w.work.bytes += len(payload)
+		if w.encodes {
+			payload := plan.Encode(envelope.Message)
+			envelope.Message, _ = plan.Decode(payload)
+			w.work.bytes += len(payload)
+		}
 		w.work.resends += btoi(envelope.Message.Resend != nil)
 		w.mail = append(w.mail, toyLetter{n.self, envelope})
 	}
@@ -254,6 +257,7 @@ func TestIdleFunctionsAddABoundedAmountOfWork(t *testing.T) {
 		w := newMall(functions)
 		w.rates[0] = 20
 		w.run(20 * time.Second)
+		w.encodes = true
 		for turn := range 20 {
 			for _, n := range w.nodes {
 				n.taken = turn % 7 * btoi(drift)
@@ -349,7 +353,7 @@ func TestIdleFunctionsOutliveTheirNodesAndTheLead(t *testing.T) {
 func TestChangesToIdleFunctionsOutliveLostAndLateMessages(t *testing.T) {
 	t.Parallel()
 	w := newMall(120)
-	w.loss = 0.1
+	w.loss, w.encodes = 0.1, true
 	resends := 0
 	for range 40 {
 		i := w.random.IntN(len(w.functions))

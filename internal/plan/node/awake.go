@@ -11,8 +11,8 @@ import (
 // wakes when something is known to have changed, and sleeps again once an observation finds it at rest.
 // What changes unannounced, as the time of day and the node's free room do, is seen by waking the sleepers in turn.
 const (
-	// roundTakes is how long it takes to wake them all.
-	roundTakes = time.Second
+	// It takes shortestRound to wake them all, or turnTakes for each if that is longer.
+	shortestRound, turnTakes = time.Second, 2 * time.Millisecond
 	// requestsLinger outlasts the gaps between requests after which the gateway does not announce the next.
 	requestsLinger = time.Second
 )
@@ -60,6 +60,7 @@ func (f *Function) touch() {
 
 // wakeInTurn wakes the sleepers whose turn has come since the last observation.
 func (n *Node) wakeInTurn() {
+	roundTakes := max(shortestRound, time.Duration(len(n.functions))*turnTakes)
 	elapsed := min(n.now-n.wokenAt, roundTakes)
 	count := 1 + int(time.Duration(len(n.functions))*elapsed/roundTakes)
 	n.wokenAt = n.now

@@ -15,5 +15,5 @@ const (
 	// IdlePause is how long idle functions wait for a silent node or site before they are planned without it.
 	IdlePause = 2 * IdlePeriod
 	// StandbyTurn is what each function adds to the gap between two searches for standby copies, which weigh them all.
-	StandbyTurn = 2 * time.Millisecond
+	StandbyTurn = 4 * time.Millisecond
 )
