@@ -58,6 +58,7 @@ type loop struct {
 	neighbours  int
 	markOrdered func()
 	scaleOuts   *scaleOuts
+	holdStamp   uint64               // of the holds that were last published
 	known       map[string]*function // deleted ones too
 	unservable  map[*function]bool
 	// Of the catalog, as it was last taken in.
@@ -186,9 +187,12 @@ func (l *loop) run() {
 		l.takeNews()
 		if visited, observed := l.rules.Tick(l.now()); observed {
 			l.publish(visited)
+			l.publishHolds()
 		}
 		l.act(l.agent.Take())
-		l.publishHolds()
+		if l.agent.HoldStamp() != l.holdStamp {
+			l.publishHolds()
+		}
 		l.scaleOuts.check()
 		timer.Reset(l.rules.Due() - l.now())
 	}

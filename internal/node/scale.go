@@ -183,6 +183,7 @@ func (s *scaleOuts) sync(view *catalog.View) {
 
 // publishHolds shows the agent's holds to other goroutines, and to the catalog.
 func (l *loop) publishHolds() {
+	l.holdStamp = l.agent.HoldStamp()
 	l.recordMissingHolds()
 	for _, f := range *l.visited.Load() {
 		hold := l.agent.CurrentHold(l.now(), f.name)

@@ -172,6 +172,7 @@ func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
 	}
 	stored := d.copies[id]
 	e := &entry{image: img, began: time.Now(), filling: true, standby: o.standby, preload: o.preload, feed: o.feed, fromDisk: stored != nil}
+	e.bytes = image.Footprint(img.Manifest()) + img.Surplus()
 	e.lazy = e.fromDisk && lazy // the disk resolves faults, and takes no slot
 	e.status.LazyPending = !e.fromDisk && lazy
 	var ctx context.Context

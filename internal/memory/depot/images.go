@@ -17,6 +17,8 @@ import (
 
 // An entry is an image in memory. The depot's mutex guards all but image.
 type entry struct {
+	bytes int64 // of memory that the image takes
+
 	image *image.Image
 
 	pins     int // clones, and others who may have its files
@@ -50,7 +52,7 @@ type entry struct {
 	orphans    int         // streams and links that are looking for a parent
 }
 
-func (e *entry) footprint() int64 { return image.Footprint(e.image.Manifest()) + e.image.Surplus() }
+func (e *entry) footprint() int64 { return e.bytes }
 
 // payloadBytes returns what its compressed payloads take once it is whole.
 func (e *entry) payloadBytes() int64 {

@@ -19,10 +19,12 @@ import (
 type Agenda struct {
 	items       []item
 	byName      map[string]*item
+	woken       []int // the items that may be awake, in order
 	pausedUntil time.Duration
 }
 
 type item struct {
+	index            int
 	fn               *plan.Function
 	awakeUntil       time.Duration
 	next, gap        time.Duration
@@ -33,12 +35,16 @@ type item struct {
 func (a *Agenda) SetFunctions(functions []*plan.Function) {
 	if !slices.EqualFunc(a.items, functions, func(it item, fn *plan.Function) bool { return it.fn.Name == fn.Name }) {
 		before := a.byName
+		a.woken = nil
 		a.items, a.byName = make([]item, len(functions)), make(map[string]*item, len(functions))
 		for i, fn := range functions {
 			if known := before[fn.Name]; known != nil {
 				a.items[i] = *known
 			}
-			a.byName[fn.Name] = &a.items[i]
+			a.items[i].index, a.byName[fn.Name] = i, &a.items[i]
+			if a.items[i].awakeUntil > 0 {
+				a.woken = append(a.woken, i)
+			}
 		}
 	}
 	for i, fn := range functions {
@@ -55,6 +61,9 @@ func (a *Agenda) Wake(now time.Duration, name string) {
 		return
 	}
 	it.awakeUntil = now + tuning.StaysAwake
+	if at, listed := slices.BinarySearch(a.woken, it.index); !listed {
+		a.woken = slices.Insert(a.woken, at, it.index)
+	}
 	a.Wake(now, plan.CompanionOf(name))
 	for _, callee := range it.fn.Calls {
 		a.Wake(now, callee)
@@ -111,11 +120,8 @@ func (a *Agenda) Crowded() bool { return a.Round() > tuning.IdlePeriod }
 func (a *Agenda) Urgent(now time.Duration) []*plan.Function { return a.functions(a.urgent(now)) }
 
 func (a *Agenda) urgent(now time.Duration) (indexes []int) {
-	for i := range a.items {
-		if now < a.items[i].awakeUntil {
-			indexes = append(indexes, i)
-		}
-	}
+	a.woken = slices.DeleteFunc(a.woken, func(i int) bool { return now >= a.items[i].awakeUntil })
+	indexes = slices.Clone(a.woken)
 	if len(a.items)-len(indexes) <= tuning.FewIdle {
 		indexes = indexes[:0]
 		for i := range a.items {

@@ -147,6 +147,9 @@ func (a *Agent) Renew(now time.Duration, hold plan.Hold) {
 // HoldOrder returns the Order of the newest hold known for the function.
 func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].highest.Order }
 
+// HoldStamp changes whenever a hold is learnt.
+func (a *Agent) HoldStamp() uint64 { return a.holds.stamp }
+
 // Holds returns the function's holds that still count: that one, and any that could not be ordered against it.
 func (a *Agent) Holds(now time.Duration, function string) []plan.Hold {
 	if f, ok := a.holds.byFunction[function]; ok {
