@@ -97,7 +97,8 @@ func deployIdle(b *testing.B, cluster *local.Cluster, count int, kind func(name 
 			node := cluster.Nodes[first%len(cluster.Nodes)]
 			api := client.New(cluster.APIToken(), node.ControlURL())
 			for i := first; i < count && !b.Failed(); i += atOnce {
-				module, err := wasmtime.Wat2Wasm(strings.Replace(nothing, "(data", fmt.Sprintf(`(data (i32.const 60000) "%d") (data`, i), 1))
+				ownData := fmt.Sprintf(`(data (i32.const 60000) "%d") (data`, i)
+				module, err := wasmtime.Wat2Wasm(strings.Replace(nothing, "(data", ownData, 1))
 				if err == nil {
 					_, err = api.Deploy(b.Context(), kind(idleName(i)), module, nil)
 				}
