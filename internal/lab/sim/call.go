@@ -24,7 +24,7 @@ func (l *lane) callNext() bool {
 		l.pool.called.Made = map[string]uint64{}
 	}
 	l.pool.called.Made[d.fn.Name]++
-	call := n.spareBuyers.take()
+	call := n.site.spareCalls.take()
 	*call = buyer{Arrival: scenario.Arrival{Function: d.fn.index, Site: n.site.index, Due: n.now - n.zero}, caller: l, sentAt: n.now}
 	call.overhead = n.Costs.GatewayCPU + n.compute(n.machine, n.Costs.GatewayCPU, messageWakes) + l.outboundTime()
 	terms := l.job.buyer.terms
@@ -43,19 +43,21 @@ func (l *lane) callNext() bool {
 func (l *lane) callEnded(call *buyer, r result) {
 	n := l.pool.node
 	f := n.functions[call.Function]
-	f.requestTime += n.now - call.sentAt
 	f.stepAt(call.Due, call.Site).results[r]++
-	if r.refusal() {
-		f.refused++
-		n.checkRefusal(call)
+	if r.refusal() && call.runs > 0 {
+		n.broke(&n.seen.Promises.OneResponse, "a call was refused although it had run")
 	}
+	took := n.now - call.sentAt
+	n.outside(func() { f.countAttempt(took, r) })
 	if r != answered {
 		l.outcome = callFailed
 	}
-	n.schedule(n.now+call.overhead, n, l)
-	if !call.adrift {
-		n.spareBuyers = append(n.spareBuyers, call)
+	if call.adrift {
+		n.inSite(n.now, l)
+		return
 	}
+	n.inSite(n.now+call.overhead, l)
+	n.site.spareCalls = append(n.site.spareCalls, call)
 }
 
 func (d *deployment) callCounts() plan.CallCounts {

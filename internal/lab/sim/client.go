@@ -53,7 +53,7 @@ func (w *world) offerLoad(stop func() bool) {
 			w.steer(&arrival)
 		}
 		w.unscored++
-		w.functions[arrival.Function].step(w.sites[arrival.Site]).offered++
+		w.functions[arrival.Function].stepAt(arrival.Due, arrival.Site).offered++
 		b := w.spareBuyers.take()
 		*b = buyer{Arrival: arrival, terms: chain.Terms{Priority: w.functions[arrival.Function].Priority, Left: functionTimeout}}
 		if w.clientOf != nil {
@@ -65,15 +65,15 @@ func (w *world) offerLoad(stop func() bool) {
 
 func (w *world) sendAttempt(b *buyer) {
 	b.attempts++
-	b.sentAt = w.now
+	b.sentAt = max(w.now, w.zero+b.Due)
 	n := w.entry(b)
 	if n == nil {
-		w.attemptEnded(b, entryLost)
+		w.attemptEnded(b, entryLost, b.sentAt)
 		return
 	}
 	n.clients.add(b)
-	if n.paused {
-		n.after(0, func() { n.admit(b) })
+	if n.paused || w.sideBySide {
+		n.inSite(b.sentAt, taskFunc(func() { n.admit(b) }))
 	} else {
 		n.admit(b)
 	}
@@ -119,22 +119,23 @@ func (d *deployment) enter(b *buyer, budget time.Duration) {
 }
 
 // attemptEnded has the buyer try again, or counts it.
-func (w *world) attemptEnded(b *buyer, r result) {
+func (w *world) attemptEnded(b *buyer, r result, now time.Duration) {
 	f := w.functions[b.Function]
-	f.requestTime += w.now - b.sentAt
+	f.countAttempt(now-b.sentAt, r)
 	outcome := report.Failed
 	if r == answered {
 		outcome = report.Good
 	} else if r.refusal() {
 		outcome = report.Refused
-		f.refused++
-		w.checkRefusal(b)
+		if b.runs > 0 {
+			w.broke(&w.seen.Promises.OneResponse, "a request was refused although it had run")
+		}
 		if retry := f.Traffic.Retry; b.attempts <= retry.Max && w.now+retry.After < w.zero+w.Scenario.Duration() {
 			w.after(retry.After, func() { w.sendAttempt(b) })
 			return
 		}
 	}
-	latency := w.now + b.overhead - w.zero - b.Due
+	latency := now + b.overhead - w.zero - b.Due
 	if r == answered && latency > w.Scenario.Deadline {
 		r = late
 	}
@@ -149,6 +150,14 @@ func (w *world) attemptEnded(b *buyer, r result) {
 	w.unscored--
 	if outcome != report.Failed && !b.adrift { // after a failure some node may still be working on it
 		w.spareBuyers = append(w.spareBuyers, b)
+	}
+}
+
+// countAttempt gathers what Knative's decider is shown.
+func (f *function) countAttempt(took time.Duration, r result) {
+	f.requestTime += took
+	if r.refusal() {
+		f.refused++
 	}
 }
 

@@ -60,7 +60,7 @@ func (c *clock) schedule(at time.Duration, owner *node, t task) {
 func (c *clock) advance(to time.Duration) {
 	for len(c.queue) > 0 && c.queue[0].at <= to {
 		a := c.pop()
-		c.now = a.at
+		c.now = max(c.now, a.at)
 		switch n := a.owner; {
 		case n == nil || !n.dead && !n.paused:
 			a.task.run()

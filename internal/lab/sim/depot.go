@@ -174,8 +174,11 @@ const quickCopy = 50 * time.Millisecond
 func (w *world) copiesQuickly() bool { return w.quickSetUp && w.now < w.zero }
 
 func (img *image) copyQuickly() {
-	n := img.node
-	n.after(quickCopy, func() {
+	n, takes := img.node, quickCopy
+	if img.purpose.Awaited() { // the node learns its speed from these
+		takes = n.copyTime(img.snapshot)
+	}
+	n.after(takes, func() {
 		if n.caching == img || n.image(img.snapshot) == img {
 			n.copiedAt, img.count = n.now, img.snapshot.runs
 			img.progressed()
@@ -323,11 +326,10 @@ func (img *image) fault(at spot) (wait time.Duration, resolved bool) {
 		if wait += costs.Fault; holder.fromDisk {
 			break
 		}
-		i := slices.IndexFunc(holder.streams, func(s *stream) bool { return s.role == source.Lazy && s.accepted })
-		if i < 0 || hops == maxFaultHops {
+		link, child := holder.lazyLink(), holder.node
+		if link == nil || hops == maxFaultHops {
 			return 0, false
 		}
-		link, child := holder.streams[i], holder.node
 		if !link.flowing() || !child.passes(child.machine, link.from) {
 			return 0, false
 		}

@@ -98,12 +98,12 @@ func (w *world) stepFlows() bool {
 			s.send()
 		}
 		s.report()
-		if w.batchEvery == 0 {
+		if !w.sideBySide {
 			s.land()
 		}
 	}
-	if w.batchEvery > 0 {
-		w.landTogether()
+	if w.sideBySide {
+		w.landInEachSite()
 	}
 	w.flowing = len(w.flows) > 0
 	return w.flowing

@@ -35,7 +35,6 @@ type function struct {
 	// What the harness has seen.
 	live        int
 	census      []report.InstanceSample
-	executions  int64
 	staged      int
 	requestTime time.Duration
 	refused     uint64

@@ -188,7 +188,7 @@ func (v *visit) refuse(r result) {
 func (v *visit) forward(to route.Choice) {
 	d := v.here
 	c := d.peers[to.Node].conn
-	v.callee = d.spareVisits.take()
+	v.callee = d.site.spareVisits.take()
 	*v.callee = visit{buyer: v.buyer, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v}
 	v.callee.attempts = route.Attempts{Origin: route.SameSite, Repeatable: v.attempts.Repeatable}
 	d.fn.step(d.site).forwarded++
@@ -206,8 +206,11 @@ func (v *visit) forward(to route.Choice) {
 func (v *visit) run() {
 	if v.ended {
 		if v.from.other.hear() && v.caller.callee == v {
+			home, reusable := v.caller.here.site, !v.buyer.adrift
 			v.caller.replied(v.worst, v.quote)
-			v.here.spareVisits = append(v.here.spareVisits, v)
+			if reusable {
+				home.spareVisits = append(home.spareVisits, v)
+			}
 		}
 		return
 	}
@@ -233,7 +236,9 @@ func (v *visit) replied(r result, quote time.Duration) {
 		v.end(r)
 		return
 	}
-	v.buyer.adrift = v.buyer.adrift || r == nodeLost
+	if r == nodeLost {
+		v.buyer.adrift = true
+	}
 	v.failed(r)
 }
 
@@ -248,7 +253,8 @@ func (v *visit) end(r result) {
 		caller.callEnded(v.buyer, r)
 	} else if v.attempts.Origin == route.Client {
 		d.clients.remove(v.buyer)
-		d.attemptEnded(v.buyer, r)
+		b, now := v.buyer, d.now
+		d.outside(func() { d.attemptEnded(b, r, now) })
 	} else if !v.from.closed {
 		v.quote, _ = d.core.Outlook()
 		bytes := d.Costs.ReplyBytes

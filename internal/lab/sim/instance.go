@@ -128,7 +128,7 @@ func (in *instance) begin(v *visit) {
 			d.broke(&d.seen.Promises.OneResponse, "%s ran a request that had been run before", l.id)
 		}
 		if d.Scenario.Score.Contains(d.now - d.zero) {
-			d.fn.executions++
+			d.fn.step(d.site).executions++
 		}
 	}
 	l.run()
@@ -154,6 +154,10 @@ func (l *lane) run() {
 		l.die("it timed out", timedOut)
 		return
 	}
+	if d.apart && l.image.faultsLeaveSite() {
+		d.outside(l.run)
+		return
+	}
 	took := l.nextFault()
 	if took == 0 {
 		l.finishing = true
@@ -165,7 +169,7 @@ func (l *lane) run() {
 			d.computed += d.hardware.slowed(d.fn.costs.InstanceCPU + mapping)
 		}
 	}
-	d.schedule(d.now+took, d.node, l)
+	d.inSite(d.now+took, l)
 }
 
 // nextFault touches chunks until one is missing, and returns the wait for it.
@@ -334,7 +338,7 @@ func (in *instance) kill() {
 			img.lastUse = d.now
 		}
 		d.instances = slices.DeleteFunc(d.instances, func(other *instance) bool { return other == in })
-		d.fn.countInstances(d.now-d.zero, -1)
+		d.countProcess(-1)
 		d.logAbout(in.snapshot, event.Event{Kind: event.InstanceGone, Instance: in.id, Reason: in.Retired})
 		d.core.Reconcile()
 		d.changed()

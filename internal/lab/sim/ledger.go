@@ -169,10 +169,10 @@ func (d *deployment) give(to map[string]int, recall bool) {
 		d.turn()
 	}
 	if !d.reachesLedger(d.machine) {
-		d.after(pingTimeout, func() { d.giving = false })
+		d.node.after(pingTimeout, func() { d.giving = false })
 		return
 	}
-	d.after(d.roundTrip(d.ledger.leader)+d.quorumTrip(d.ledger.leader), func() {
+	d.node.after(d.roundTrip(d.ledger.leader)+d.quorumTrip(d.ledger.leader), func() {
 		gift, ok := d.core.BeginGift(to, recall)
 		if !ok {
 			d.giving = false
@@ -181,7 +181,7 @@ func (d *deployment) give(to map[string]int, recall bool) {
 		var commit func()
 		commit = func() {
 			if len(d.instances) > d.core.Purse.Usable() {
-				d.after(giftRetry, commit)
+				d.node.after(giftRetry, commit)
 				return
 			}
 			d.transact(func() { d.spend(d.fn, d.machine, gift) }, settle)

@@ -16,7 +16,6 @@ type loop struct {
 	changedSnapshots []*snapshot
 
 	timerAt, busyUntil time.Duration
-	actions            agent.Actions // of the turn that is under way
 }
 
 // inboxSize is package node's.
@@ -54,7 +53,7 @@ func (n *node) receive(from string, m *plan.Message) {
 func (n *node) turnBy(at time.Duration) {
 	if at = max(at, n.busyUntil); at < n.timerAt {
 		n.timerAt = at
-		n.schedule(at, n, n)
+		n.inSite(at, n)
 	}
 }
 
@@ -68,19 +67,15 @@ func (n *node) run() {
 
 // turn makes a pass through the loop as soon as that is free.
 func (n *node) turn() {
-	switch {
-	case n.now < n.busyUntil:
+	if n.now < n.busyUntil {
 		n.turnBy(n.busyUntil)
-	case n.batchEvery > 0:
-		n.joinBatch()
-	default:
-		n.decide()
-		n.endTurn()
+	} else {
+		n.endTurn(n.decide())
 	}
 }
 
 // decide is the part of a turn that runs the product's code.
-func (n *node) decide() {
+func (n *node) decide() agent.Actions {
 	now := n.age()
 	for _, l := range n.inbox {
 		n.agent.Receive(now, l.from, l.message)
@@ -96,10 +91,11 @@ func (n *node) decide() {
 		n.agent.Stir(now)
 	}
 	n.rules.Tick(now)
-	n.actions = n.agent.Take()
-	if n.rules.Obey(now, n.actions.Orders) {
+	actions := n.agent.Take()
+	if n.rules.Obey(now, actions.Orders) {
 		n.open = !n.closing
 	}
+	return actions
 }
 
 func (n *node) takeNews() {
@@ -112,13 +108,12 @@ func (n *node) takeNews() {
 	n.changedFunctions, n.changedSnapshots = n.changedFunctions[:0], n.changedSnapshots[:0]
 }
 
-func (n *node) endTurn() {
-	actions := n.actions
-	n.chargeTurn()
+func (n *node) endTurn(actions agent.Actions) {
+	n.chargeTurn(actions.Send)
 	clear(n.inbox)
-	n.inbox, n.actions = n.inbox[:0], agent.Actions{}
+	n.inbox = n.inbox[:0]
 	if len(actions.Send) > 0 {
-		n.after(n.busyUntil-n.now, func() { n.send(actions.Send) })
+		n.inSite(n.busyUntil, taskFunc(func() { n.send(actions.Send) }))
 	}
 	for _, e := range actions.Events {
 		n.log(e)
@@ -131,12 +126,12 @@ func (n *node) endTurn() {
 }
 
 // chargeTurn does not make the loop queue behind requests, since the kernel gives its thread a share of the cores.
-func (n *node) chargeTurn() {
+func (n *node) chargeTurn(sent []agent.Envelope) {
 	var work time.Duration
 	for _, l := range n.inbox {
 		work += n.Costs.noteCPU(l.message)
 	}
-	for _, envelope := range n.actions.Send {
+	for _, envelope := range sent {
 		work += n.Costs.noteCPU(envelope.Message)
 	}
 	if work == 0 {
@@ -152,7 +147,7 @@ func (n *node) chargeTurn() {
 func (n *node) send(envelopes []agent.Envelope) {
 	for _, envelope := range envelopes {
 		if n.overhear != nil {
-			n.overhear(n, envelope)
+			n.outside(func() { n.overhear(n, envelope) })
 		}
 		n.sendNote(envelope.To, envelope.Message)
 	}

@@ -27,6 +27,7 @@ func (l *link) setRate() {
 
 type site struct {
 	link
+	siteThread
 	name       string
 	index      int
 	machines   []*machine
@@ -82,6 +83,10 @@ func (w *world) layOut() error {
 		s := &site{name: scenario.SiteName(i), index: i, roundTrips: slices.Clone(roundTrips[i])}
 		s.mbit, s.roundTrips[i] = cmp.Or(costs.SiteMbit, fleet.SiteLinkMbit), cmp.Or(costs.NodeRTT, fleet.NodeRTT)
 		s.setRate()
+		s.clock = &w.clock
+		if w.sideBySide {
+			s.clock = new(clock)
+		}
 		w.sites = append(w.sites, s)
 	}
 	siteOf := map[string]string{}
@@ -152,27 +157,27 @@ func path(links []*resource, from, to *machine) []*resource {
 }
 
 // carry returns how long a small message takes from one machine to another.
-func (w *world) carry(from, to *machine, bytes float64) time.Duration {
+func (n *node) carry(from, to *machine, bytes float64) time.Duration {
 	var longest time.Duration
 	for _, r := range path(make([]*resource, 0, 4), from, to) {
-		longest = max(longest, r.queue(w.now, bytes+r.perMessage)+seconds(bytes/r.perSecond))
+		longest = max(longest, r.queue(n.now, bytes+r.perMessage)+seconds(bytes/r.perSecond))
 	}
-	return longest + w.behindStreams(from, to) + w.tunnel(from, bytes) + w.tunnel(to, bytes) + from.roundTrip(to)/2
+	return longest + n.behindStreams(from, to) + n.tunnel(from, bytes) + n.tunnel(to, bytes) + from.roundTrip(to)/2
 }
 
 // behindStreams is the wait in the queue that streams keep at their narrowest
 // place, if that is on the way. A tunnel that is short of CPU is such a place.
-func (w *world) behindStreams(from, to *machine) (wait time.Duration) {
+func (n *node) behindStreams(from, to *machine) (wait time.Duration) {
 	for _, r := range path(make([]*resource, 0, 4), from, to) {
-		if w.now < r.fullUntil {
+		if n.now < r.fullUntil {
 			wait = to.hardware.StandingQueue
 		}
 	}
-	if way := from.ways[to]; way != nil && w.now < way.fullUntil {
+	if way := from.ways[to]; way != nil && n.now < way.fullUntil {
 		wait = to.hardware.StandingQueue
 	}
 	for _, m := range [...]*machine{from, to} {
-		if m.hardware.TunnelMB > 0 && w.now < m.cores.fullUntil {
+		if m.hardware.TunnelMB > 0 && n.now < m.cores.fullUntil {
 			wait = max(wait, m.hardware.StandingQueue)
 		}
 	}

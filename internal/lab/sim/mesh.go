@@ -153,16 +153,22 @@ func (c *conn) send(bytes float64, arrival task) {
 		c.held = append(c.held, arrival)
 		return
 	}
-	leaves := n.now
-	if n.site != to.site {
-		leaves = max(leaves, c.window.lastSent)
-		for c.window.room(leaves, n.roundTrip(to.machine), &n.Costs) <= 0 {
-			leaves = c.window.roundEnds
-		}
-		c.window.spend(leaves, bytes)
+	if n.site == to.site {
+		c.deliver(n.now, bytes, arrival)
+		return
 	}
+	leaves := max(n.now, c.window.lastSent)
+	for c.window.room(leaves, n.roundTrip(to.machine), &n.Costs) <= 0 {
+		leaves = c.window.roundEnds
+	}
+	c.window.spend(leaves, bytes)
+	n.outside(func() { c.deliver(leaves, bytes, arrival) })
+}
+
+func (c *conn) deliver(leaves time.Duration, bytes float64, arrival task) {
+	n, to := c.node, c.other.node
 	c.arriveAt = max(c.arriveAt, leaves+n.carry(n.machine, to.machine, bytes))
-	n.schedule(c.arriveAt, to, arrival)
+	to.inSite(c.arriveAt, arrival)
 }
 
 // close fails the calls in flight. The other end finds out if it can be reached.

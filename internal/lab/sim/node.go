@@ -25,7 +25,7 @@ type node struct {
 	*world
 	*machine
 	loop
-	batchMember
+	*clock     // its site's
 	life   int // counts from 1 on each machine
 	born   time.Duration
 	random *rand.Rand
@@ -70,7 +70,7 @@ type node struct {
 func (w *world) start(m *machine, unconfirmed bool) *node {
 	m.lives++
 	n := &node{
-		world: w, machine: m, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
+		world: w, machine: m, clock: m.site.clock, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
 		loop: loop{timerAt: never}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode}, blanks: map[bool]*blanks{},
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
@@ -161,7 +161,7 @@ func (n *node) kill() {
 	n.dead, n.machine.node, n.postponed = true, nil, nil
 	n.excuseScaleOuts()
 	for _, b := range n.clients {
-		n.attemptEnded(b, entryLost)
+		n.attemptEnded(b, entryLost, n.now)
 	}
 	for _, d := range n.deployments {
 		d.fn.countInstances(n.now-n.zero, -len(d.instances))

@@ -143,7 +143,7 @@ func (w *world) report() *report.Report {
 	o.Network.SiteLinkMbit, o.Network.CopyCPUS = w.sites[0].mbit, cost.PerImage(copied)
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range w.functions {
-		seen := report.FunctionObservations{Instances: f.census, Executions: f.executions, StagedImages: f.staged, Tree: w.tree(f)}
+		seen := report.FunctionObservations{Instances: f.census, Executions: f.executions(), StagedImages: f.staged, Tree: w.tree(f)}
 		scored := w.scoredEvents(f)
 		seen.Forks, seen.Orphans = report.CountForks(scored), report.CountOrphans(scored)
 		seen.Placements, seen.CloneMS, seen.Published = report.ListPlacements(scored), report.CloneTimes(scored), w.publishes(f)

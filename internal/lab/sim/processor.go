@@ -73,11 +73,11 @@ func (p *processor) takeLoad(now time.Duration, costs *Costs) {
 
 // occupy charges a job to the cores, and returns its wait for them. The work is
 // what it would take on an idle machine.
-func (w *world) occupy(p *processor, work time.Duration, wakes int) time.Duration {
-	if w.now-p.loadAt >= crowdWindow {
-		p.takeLoad(w.now, &w.Costs)
+func (n *node) occupy(p *processor, work time.Duration, wakes int) time.Duration {
+	if n.now-p.loadAt >= crowdWindow {
+		p.takeLoad(n.now, &n.Costs)
 	}
-	wait := p.queue(w.now, work.Seconds()*(1-w.Costs.WakeShare*p.load)) + time.Duration(wakes)*p.wake
+	wait := p.queue(n.now, work.Seconds()*(1-n.Costs.WakeShare*p.load)) + time.Duration(wakes)*p.wake
 	if p.idleWake > 0 && p.luck.Float64() < float64(wakes)*(1-p.load)*float64(p.idleWake)/float64(hostStall) {
 		wait += time.Duration(p.luck.ExpFloat64() * float64(hostStall))
 	}
@@ -85,17 +85,17 @@ func (w *world) occupy(p *processor, work time.Duration, wakes int) time.Duratio
 }
 
 // compute runs a job that takes so long at speed 1, and returns how long it waits for a core.
-func (w *world) compute(m *machine, work time.Duration, wakes int) time.Duration {
-	return w.occupy(m.cores, m.hardware.slowed(work), wakes)
+func (n *node) compute(m *machine, work time.Duration, wakes int) time.Duration {
+	return n.occupy(m.cores, m.hardware.slowed(work), wakes)
 }
 
 // tunnel takes a message through the machine's tunnel, if it has one, and
 // returns how long it waits for a core. The round trips hold the work itself.
-func (w *world) tunnel(m *machine, bytes float64) time.Duration {
+func (n *node) tunnel(m *machine, bytes float64) time.Duration {
 	if m.hardware.TunnelMessage == 0 {
 		return 0
 	}
-	return w.occupy(m.cores, m.hardware.TunnelMessage+seconds(bytes*m.hardware.tunnelByte()), messageWakes)
+	return n.occupy(m.cores, m.hardware.TunnelMessage+seconds(bytes*m.hardware.tunnelByte()), messageWakes)
 }
 
 func (h *Hardware) slowed(d time.Duration) time.Duration { return time.Duration(float64(d) / h.Speed) }

@@ -57,7 +57,7 @@ func TestBusyCoresDelayWakeUpsAndSpareWork(t *testing.T) {
 		w.Costs.WakeShare = 0.5
 		p, jobs := newProcessor(Hardware{Cores: 2, Speed: 1}, &w.Costs), 0.0
 		for ; w.now < time.Second; w.now, jobs = w.now+apart, jobs+1 {
-			wait = w.occupy(p, job, 1)
+			wait = (&node{world: w, clock: &w.clock}).occupy(p, job, 1)
 		}
 		return wait, p.used(w.now) / jobs
 	}

@@ -23,10 +23,8 @@ func (w *world) broke(count *int, format string, args ...any) {
 	}
 }
 
-func (w *world) checkRefusal(b *buyer) {
-	if b.runs > 0 {
-		w.broke(&w.seen.Promises.OneResponse, "a request was refused although it had run")
-	}
+func (n *node) broke(count *int, format string, args ...any) {
+	n.outside(func() { n.world.broke(count, format, args...) })
 }
 
 func (d *deployment) countProcess(change int) {

@@ -59,7 +59,7 @@ func (d *deployment) hold(v *visit) {
 func (w *waiter) Grant(in *instances.Instance) {
 	d := w.visit.here
 	w.granted = in
-	d.schedule(d.now, d.node, w)
+	d.inSite(d.now, w)
 }
 
 // run follows Grant.
@@ -102,7 +102,7 @@ func (v *visit) giveUp() {
 func (d *deployment) sweepBy(at time.Duration) {
 	if at < d.sweepAt {
 		d.sweepAt = at
-		d.schedule(at, d.node, d)
+		d.inSite(at, d)
 	}
 }
 

@@ -90,7 +90,7 @@ func (n *node) checkWatches() {
 	n.watches = slices.DeleteFunc(n.watches, func(w *watch) bool {
 		end, ended := w.Check(n.age(), n.deployments[w.request.fn.index].rules.Outlook())
 		if ended {
-			w.request.end(end.Ready, end.Failure)
+			n.outside(func() { w.request.end(end.Ready, end.Failure) })
 		} else {
 			n.agent.Renew(n.age(), w.Hold)
 		}

@@ -40,7 +40,9 @@ type Options struct {
 type world struct {
 	Options
 	clock
-	batching
+
+	sideBySide bool          // see parallel.go
+	apart      bool          // the sites are running now
 	quickSetUp bool          // see copiesQuickly
 	zero       time.Duration // the scenario's second 0; far ahead during set-up
 
@@ -62,7 +64,6 @@ type world struct {
 	copiedAt     time.Duration // when an image last came quickly
 	claims       []*claim
 	spareBuyers  spares[buyer]
-	spareVisits  spares[visit]
 
 	tally      *report.Tally
 	seen       report.Observations
@@ -103,7 +104,8 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 
 func newWorld(o Options) *world {
 	return &world{
-		Options: o, zero: forGood, batching: batchingFor(o), quickSetUp: o.large(), tally: report.NewTally(o.Scenario),
+		Options: o, zero: forGood, tally: report.NewTally(o.Scenario),
+		quickSetUp: o.large(), sideBySide: o.large() && !o.Costs.SharedCores,
 		named: map[string]*machine{}, snapshotOf: map[string]*snapshot{},
 	}
 }
@@ -190,7 +192,7 @@ func (w *world) setUp(ctx context.Context) error {
 		return w.now >= changed+quiet
 	})
 	if w.quickSetUp {
-		w.note("the fleet is large, so the copies of its set-up took %v each, and its nodes planned in batches", quickCopy)
+		w.note("the fleet is large, so the standby copies of its set-up took %v each", quickCopy)
 	}
 	if !atRest {
 		w.note("rights or images were still moving after %v with no load", patience)

@@ -14,11 +14,12 @@ import (
 
 // A siteStep is one function in one site during one step of the run.
 type siteStep struct {
-	offered   int
-	exported  int          // hops to other sites
-	forwarded int          // hops of any kind
-	results   [results]int // of the buyers who were due here and now
-	gauges    [gauges]int  // at the step's end
+	offered    int
+	executions int          // in the scored window
+	exported   int          // hops to other sites
+	forwarded  int          // hops of any kind
+	results    [results]int // of the buyers who were due here and now
+	gauges     [gauges]int  // at the step's end
 }
 
 const (
@@ -39,7 +40,7 @@ func (f *function) stepAt(at time.Duration, site int) *siteStep {
 	return &f.steps[min(max(0, int(at/report.Step)), len(f.steps)-1)][site]
 }
 
-func (f *function) step(s *site) *siteStep { return f.stepAt(f.world.now-f.world.zero, s.index) }
+func (f *function) step(s *site) *siteStep { return f.stepAt(s.clock.now-f.world.zero, s.index) }
 
 func (f *function) results() (total [results]int) {
 	for _, sites := range f.steps {
@@ -47,6 +48,15 @@ func (f *function) results() (total [results]int) {
 			for r, count := range step.results {
 				total[r] += count
 			}
+		}
+	}
+	return total
+}
+
+func (f *function) executions() (total int64) {
+	for _, sites := range f.steps {
+		for _, step := range sites {
+			total += int64(step.executions)
 		}
 	}
 	return total

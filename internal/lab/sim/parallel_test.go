@@ -23,17 +23,17 @@ events:
   - {at_s: 2, do: pause, target: any-node, for_s: 0.5}
 `
 
-// Under the race detector, this also shows that nodes which decide side by side leave each other alone.
-func TestBatchedTurnsGiveTheSameReportEveryTime(t *testing.T) {
+// Under the race detector, this also shows that sites which run side by side leave each other alone.
+func TestSitesSideBySideGiveTheSameReportEveryTime(t *testing.T) {
 	play := func() string {
 		s, err := scenario.Parse("small-shop.yaml", []byte(smallShop))
 		if err != nil {
 			t.Fatal(err)
 		}
 		o := options(t, "onsale-16", policy.Default)
-		o.Scenario, o.Standby = s, policy.StandbyOn
+		o.Scenario, o.Standby = s, policy.StandbyEvicted
 		w := newWorld(o)
-		w.batchEvery = batchEvery
+		w.sideBySide, w.quickSetUp = true, true
 		if err := w.play(t.Context()); err != nil {
 			t.Fatal(err)
 		}
