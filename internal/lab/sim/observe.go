@@ -80,6 +80,7 @@ func (w *world) beginObserving() {
 		if w.now-w.zero <= w.Scenario.Duration() {
 			w.sampleLinks()
 			w.sampleSites()
+			w.sampleHotspots()
 		}
 		w.judgeOpenScaleOuts()
 		return true
@@ -154,6 +155,7 @@ func (w *world) report() *report.Report {
 			}
 		}
 	}
+	o.Notes = append(o.Notes, w.hotspots.describe()...)
 	o.Notes = append(o.Notes, w.describePlanning())
 	return report.Build(w.Scenario, w.tally, o)
 }

@@ -70,6 +70,7 @@ type world struct {
 	events     []loggedEvent
 	minimums   map[string]int // by function; only tests set any
 	roots      [][]bool       // by function and machine: it held a whole image at zero
+	hotspots   hotspots
 	automatics []*automatic
 	unscored   int // buyers
 	unfinished int // events
@@ -106,7 +107,7 @@ func newWorld(o Options) *world {
 	return &world{
 		Options: o, zero: forGood, tally: report.NewTally(o.Scenario),
 		quickSetUp: o.large(), sideBySide: o.large() && !o.Costs.SharedCores,
-		named: map[string]*machine{}, snapshotOf: map[string]*snapshot{},
+		named: map[string]*machine{}, snapshotOf: map[string]*snapshot{}, hotspots: hotspots{machines: map[*machine]bool{}},
 	}
 }
 
