@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"hash/fnv"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -142,14 +143,17 @@ func (x *Exchange) addCallFields(request *abi.Builder, requestID string) {
 
 // clientKeyOf makes a call count against the share of the client that it serves, so that none can take a function by way of another.
 // If that client is not known, the call counts as one of its own.
+// It is a hash, since a client may be known by its token.
 func clientKeyOf(origin calls.Origin, requestID string) []byte {
+	hash := fnv.New64a()
 	if len(origin.ClientKey) > 0 {
-		return origin.ClientKey
+		hash.Write(origin.ClientKey)
+	} else if socket, err := netip.ParseAddrPort(string(origin.ClientAddr)); err == nil {
+		hash.Write(lobby.Subscriber(socket.Addr()).AsSlice())
+	} else {
+		return []byte(requestID)
 	}
-	if socket, err := netip.ParseAddrPort(string(origin.ClientAddr)); err == nil {
-		return lobby.Subscriber(socket.Addr()).AppendTo(nil)
-	}
-	return []byte(requestID)
+	return strconv.AppendUint(nil, hash.Sum64(), 16)
 }
 
 // rawStream leaves a call's socket as it is, since its instance watches what passes.
