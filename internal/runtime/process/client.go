@@ -43,7 +43,8 @@ var errRefused = errors.New("the server had closed the connection")
 
 var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 
-var errNoLength = errors.New("its body looks like HTTP, so it said Connection: close, and then the answer had no length and may not be whole; set Content-Length")
+var errNoLength = errors.New("its body is streamed or looks like HTTP, so it said Connection: close, " +
+	"and then the answer had no length and may not be whole; set Content-Length")
 
 var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", unlike those before, so it may be another request's; " +
 	"if the server writes to its sockets by hand, set " + reseed.EchoSwitch + ": off under env")
@@ -70,6 +71,8 @@ type client struct {
 	hangUps       *hangUps // nil if the server is told of none
 	// readsOneRequest, unless nil, reports whether the server cannot take a body for a request.
 	readsOneRequest func() bool
+	// skipsBodies, unless nil, reports the same of a server that reads further requests. It is relied on only for uploads.
+	skipsBodies func() bool
 }
 
 type connection interface {
@@ -126,7 +129,7 @@ func (c client) exchange(ctx context.Context, dst []byte, request exchange.Reque
 	x := roundTrip{Request: request, terms: t, method: asked.Method, inHead: len(asked.Body)}
 	hides := x.uploads() || mayHideRequest(asked.Body)
 	x.open = !hides && endsOpen(asked.Body)
-	x.last = hides && (c.readsOneRequest == nil || !c.readsOneRequest())
+	x.last = hides && !holds(c.readsOneRequest) && (!x.uploads() || !holds(c.skipsBodies))
 	if c.kept != nil && !hides && !x.open && x.inHead <= smallBody && x.Body == nil && asked.Method != http.MethodConnect {
 		x.id = rand.Text()
 		asked.Header = append(asked.Header, abi.Field{Name: idHeader, Value: x.id})
@@ -150,6 +153,8 @@ func (c client) exchange(ctx context.Context, dst []byte, request exchange.Reque
 	}
 	return c.send(ctx, dst, x)
 }
+
+func holds(test func() bool) bool { return test != nil && test() }
 
 // A roundTrip is a request, and the connection that it is to go through.
 type roundTrip struct {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +39,7 @@ type instance struct {
 	kept    *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
 	isPHP   atomic.Pointer[bool] // see readsOneRequest
 	isNode  atomic.Pointer[bool] // see Probe
+	isJava  atomic.Pointer[bool] // see skipsBodies
 	calls   *egress.Session
 	caller  *calls.Caller // nil if it calls no function
 	missed  atomic.Int64  // requests in a row that it left unanswered
@@ -78,6 +78,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 	}}
 	in.client.timeout, in.client.idle, in.client.h2c, in.client.lanes = fn.Timeout, fn.IdleTimeout, fn.SpeaksH2C(), fn.Lanes()
 	in.client.readsOneRequest, in.client.skims = in.readsOneRequest, !fn.LimitsBodies()
+	in.client.skipsBodies = in.skipsBodies
 	in.kept = &keepAlive{now: time.Now, ended: fn.Env[reseed.EchoSwitch] == "off"}
 	return in
 }
@@ -258,13 +259,11 @@ func (in *instance) examine(err error, unframed bool, deadline time.Time) error 
 // Probe implements runtime.Prober.
 func (in *instance) Probe(deadline time.Time) (threads int, answered bool) {
 	answered, _ = in.probe(in.fn.ReadyRequest(), deadline)
-	if answered && in.workersAre(&in.isNode, isNodeJS) {
+	if answered && in.workersAre(&in.isNode, runs("node")) {
 		return 0, answered
 	}
 	return in.cell.Threads(), answered
 }
-
-func isNodeJS(argv []string) bool { return path.Base(argv[0]) == "node" }
 
 // stillServes follows a request that was left unanswered.
 func (in *instance) stillServes() bool {

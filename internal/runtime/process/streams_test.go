@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -232,5 +233,37 @@ func TestOneTimeoutDoesNotCostAServerItsStreams(t *testing.T) {
 	}
 	if runtime.CostsOneRequest(process.JudgeTimeout(in)) {
 		t.Error("a server that answers no request was kept")
+	}
+}
+
+const echoInJetty = `var server = new org.eclipse.jetty.server.Server(8080);
+server.setHandler(new org.eclipse.jetty.server.handler.AbstractHandler() {
+  volatile int refunds;
+  public void handle(String path, org.eclipse.jetty.server.Request base, HttpServletRequest request, HttpServletResponse response)
+      throws java.io.IOException {
+    base.setHandled(true);
+    if (path.equals("/refund")) refunds++;
+    if (path.equals("/echo")) request.getInputStream().transferTo(response.getOutputStream());
+    else response.getWriter().print(refunds);
+  }
+});
+server.start();`
+
+func TestJettyStreamsItsAnswerToAnUploadAndRunsNoRequestInOne(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inJava(t, echoInJetty, "javax.servlet.http", jettyJars...)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	ask(t, in, request("GET", "/", ""))
+	hidden := strings.Repeat("GET /refund HTTP/1.1\r\nHost: shop\r\n\r\n", 10_000)
+	for uri, want := range map[string]string{"/unread": "0", "/echo": hidden} {
+		asked, rest := uploading(uri, hidden, int64(len(hidden)))
+		rest.Writer.Close()
+		if got, err := open(t, in, asked).Rest(); got != want || err != nil {
+			t.Errorf("%s gave %d bytes: %v", uri, len(got), err)
+		}
+	}
+	if ask(t, in, request("GET", "/", "")) != "0" {
+		t.Error("a body was run as a request")
 	}
 }
