@@ -38,7 +38,12 @@ type Allowance struct {
 	Instances int // further ones would add no answers
 	// Yields is how many higher priorities have the node's full cores first, up to MostYield.
 	Yields int `cbor:",omitempty"`
+	// Outranks says that lower priorities use a core, which a start may take.
+	Outranks bool `cbor:",omitempty"`
 }
+
+// StartsYield says that the site's instances have requests, and that a start would take its core from them.
+func (a Allowance) StartsYield() bool { return a.Cores > 0 && !a.Outranks }
 
 // MostYield is as many steps as the scheduler's weights have room for.
 const MostYield = 2

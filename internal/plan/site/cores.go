@@ -95,6 +95,7 @@ func (n *surveyed) furtherCores(sitesMean float64) float64 {
 	idle := n.Heat.Cores * n.Heat.IdleCPU
 	idle = max(idle, min(idle+n.lowerCores, n.Heat.Cores-used))
 	claim := tuning.ClaimedCores * n.Heat.Cores / float64((1+n.Heat.Neighbours)*functions)
+	claim = max(claim, tuning.FairCores*(used+n.equalsCores)/2)
 	ample := (idle - tuning.ContestedCores*n.Heat.Cores) / float64(1+n.Heat.Neighbours)
 	return max(idle*used/max(n.Heat.Cores-idle, used, 1e-9), ample, claim-used, 1e-3) // 0 would mean unknown
 }
@@ -141,5 +142,5 @@ func (n *surveyed) allowance() pool.Allowance {
 	if n.cores == 0 {
 		return pool.Allowance{}
 	}
-	return pool.Allowance{Cores: n.cores, Instances: max(n.target, n.mostInstances()), Yields: n.yields}
+	return pool.Allowance{Cores: n.cores, Instances: max(n.target, n.mostInstances()), Yields: n.yields, Outranks: n.lowerCores >= 1}
 }

@@ -19,6 +19,9 @@ func (p *step) rankCores(surveys []*survey) {
 		}
 		levels[len(levels)-1] = append(levels[len(levels)-1], s)
 	}
+	for _, equals := range levels {
+		p.noteBusiest(equals)
+	}
 	if len(levels) < 2 {
 		return
 	}
@@ -35,7 +38,7 @@ func (p *step) rankCores(surveys []*survey) {
 		}
 	}
 	for _, n := range p.Nodes {
-		if n.Heat.Cores > 0 && n.Heat.IdleCPU < tuning.FullCores {
+		if n.Heat.Cores > 0 && n.Heat.IdleCPU < tuning.CrowdedCores {
 			p.fullUntil[n.Name] = n.HeatAt + tuning.YieldLasts
 		}
 	}
@@ -48,6 +51,24 @@ func (p *step) rankCores(surveys []*survey) {
 		}
 		for node := range above {
 			above[node] += btoi(used[i][node] > 0)
+		}
+	}
+}
+
+// noteBusiest tells each of some equals the most that any of them uses of each node's cores.
+func (p *step) noteBusiest(equals []*survey) {
+	if len(equals) < 2 {
+		return
+	}
+	most := make([]float64, len(p.Nodes))
+	for i := range equals {
+		for node, used := range p.coresUsed(equals[i : i+1]) {
+			most[node] = max(most[node], used)
+		}
+	}
+	for _, s := range equals {
+		for _, n := range s.members {
+			n.equalsCores = most[n.index] / float64(1+n.Heat.Neighbours)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func TestLowerPriorityYieldsOnlyFullCores(t *testing.T) {
 	if yields(equal) != [2]int{} || yields(higher) != [2]int{0, 1} || yields(idle) != [2]int{} {
 		t.Errorf("they yield %v as equals, %v on full cores and %v beside an idle one", yields(equal), yields(higher), yields(idle))
 	}
-	if got, asEqual := higher["f"].Instances, equal["f"].Instances; got <= asEqual {
+	if got, asEqual := higher["f"].Instances, equal["f"].Instances; got <= asEqual || asEqual <= 1 {
 		t.Errorf("on cores that a report has filled, a higher priority is to run %d and an equal %d", got, asEqual)
 	}
 }

@@ -109,8 +109,9 @@ type surveyed struct {
 	vacant    int // of room, what it need take from no other function
 	allotment allot.Allotment
 
-	lowerCores float64 // that lower priorities use of its machine
-	yields     int     // see pool.Allowance
+	lowerCores  float64 // that lower priorities use of its machine
+	equalsCores float64 // that the busiest function of its priority uses there
+	yields      int     // see pool.Allowance
 
 	cores        float64 // that the function can have there; 0 if unknown
 	runnable     float64 // instances that its room and those cores allow

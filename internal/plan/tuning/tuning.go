@@ -115,8 +115,10 @@ const (
 	ClaimPatience = 250 * time.Millisecond
 	// InflowPatience is how long the lead must have expected other sites' load, before room is taken for it.
 	InflowPatience = 300 * time.Millisecond
-	// YieldLasts is how long lower priorities go on yielding after the cores were last full.
-	YieldLasts = 2 * time.Second
+	// Below an idle share of CrowdedCores, threads begin to wait for one. Lower priorities then yield, for YieldLasts.
+	CrowdedCores, YieldLasts = 0.3, 2 * time.Second
+	// FairCores is how near a function may grow to an even share of full cores with its busiest equal. At 1 they would outbid each other.
+	FairCores = 0.85
 	// KeptSlots is the share of a node's link slots that a function leaves to active ones of a higher priority.
 	KeptSlots = 0.5
 )

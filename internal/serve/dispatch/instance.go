@@ -172,7 +172,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	in.cancelStart = cancel
 	p.mu.Unlock()
 	spec := runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }}
-	spec.Yield = p.underLoad()
+	spec.Yield = p.allowance().StartsYield()
 	if in.ahead != nil {
 		ctx, spec.Hold = in.ahead.ctx, p.holdSpare(in.ahead, img, &unpin)
 	}

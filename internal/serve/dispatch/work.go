@@ -35,9 +35,6 @@ func (p *Pool) SetAllowance(a pool.Allowance) {
 	p.rules.Sizer.Allowance = a
 }
 
-// underLoad says that the site's instances have requests.
-func (p *Pool) underLoad() bool { return p.allowance().Cores > 0 }
-
 func (p *Pool) allowance() pool.Allowance {
 	p.mu.Lock()
 	defer p.mu.Unlock()
