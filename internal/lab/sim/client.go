@@ -87,11 +87,11 @@ func (w *world) entry(b *buyer) *node {
 		return n
 	}
 	home := w.sites[b.Site]
-	for _, ring := range [...][]*machine{home.machines, w.machines} {
+	for i, ring := range [...][]*machine{home.machines, w.machines} {
 		for _, orSilent := range [...]bool{false, true} {
 			for range ring {
-				home.nextEntry++
-				if n := ring[home.nextEntry%len(ring)].node; healthy(n) || orSilent && n != nil && n.open {
+				home.nextEntry[i]++
+				if n := ring[home.nextEntry[i]%len(ring)].node; healthy(n) || orSilent && n != nil && n.open {
 					return n
 				}
 			}

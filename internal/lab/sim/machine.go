@@ -32,7 +32,7 @@ type site struct {
 	index      int
 	machines   []*machine
 	roundTrips []time.Duration // by site
-	nextEntry  int             // the load balancer's turn
+	nextEntry  [2]int          // the load balancer's turn, in the site and in the fleet
 }
 
 // A machine is what outlives a node's process: its wires, cores and disk, and

@@ -145,3 +145,23 @@ functions:
 		t.Errorf("the planner works for %v with one function, %v with 60 idle ones beside it, and %v if those are busy", alone, idle, busy)
 	}
 }
+
+func TestDeadSitesBuyersSpreadEvenlyOverTheFleet(t *testing.T) {
+	w := smallWorld(t, `functions:
+  - {name: checkout, heap_mb: 10, service_ms: 1, quota: 8, traffic: {rps: [[0, 1], [1, 1]]}}`)
+	w.Scenario.Fleet.Sites = []int{4, 4, 4}
+	w = newWorld(w.Options)
+	w.playSoundly(t)
+	for _, m := range w.sites[0].machines {
+		m.node.kill()
+	}
+	entered := map[string]int{}
+	for range 800 {
+		entered[w.entry(&buyer{}).name]++
+	}
+	for n := range w.nodes {
+		if entered[n.name] != 100 {
+			t.Fatalf("they enter at %v", entered)
+		}
+	}
+}

@@ -138,7 +138,7 @@ func TestRandomReleaseSchedules(t *testing.T) {
 		},
 		"an interim revision":          func(w *world) bool { return len(interims(w)) > 0 },
 		"a revision that made way":     retiredFor("no memory for its image"),
-		"a revision that went overdue": retiredFor("replaced too long ago"),
+		"a revision that went overdue": retiredFor("its revision was replaced"),
 	}
 	try := func(seed uint64, met map[string]bool) {
 		var versions versionWatch
