@@ -20,7 +20,8 @@ func TestResponsesShareNothing(t *testing.T) {
 	mux.HandleFunc("/nothing", func(http.ResponseWriter, *http.Request) {})
 	var buffer []byte
 	ask := func(uri string) abi.Response {
-		buffer = handle(t.Context(), 0, mux, abi.AppendRequest(nil, "GET", uri, "host", http.Header{abi.SampleHeader: {"1"}}, nil), buffer[:0])
+		request := abi.AppendRequest(nil, "GET", uri, "host", http.Header{abi.SampleHeader: {"1"}}, nil)
+		buffer = handle(t.Context(), 0, mux, request, buffer[:0])
 		response, err := abi.ParseResponse(buffer)
 		if err != nil {
 			t.Fatal(err)

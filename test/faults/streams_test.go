@@ -17,7 +17,9 @@ import (
 // The checker judges each stream: it has its own lines in order, and all of them unless it was aborted.
 func TestStreamsAreWholeOrAbortedWhileInstancesAndNodesDie(t *testing.T) {
 	t.Parallel()
-	for name, load := range map[string]func(testing.TB) (manifest.Function, []byte){"wasm": wasmtest.Unruly, "process": processtest.WaitingRoom} {
+	for name, load := range map[string]func(testing.TB) (manifest.Function, []byte){
+		"wasm": wasmtest.Unruly, "process": processtest.WaitingRoom,
+	} {
 		t.Run(name, func(t *testing.T) {
 			const room, quota = "room", 2
 			program, artifact := load(t)

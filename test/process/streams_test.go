@@ -12,13 +12,16 @@ import (
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
-// openEvents returns a stream's instance, and a channel that gets how it has ended.
-func openEvents(t *testing.T, url string) (instance string, ended chan error) {
+// openAnswer asks until there is room. It returns the answer's instance, and a channel that gets how it has ended.
+func openAnswer(t *testing.T, url string) (instance string, ended chan error) {
 	t.Helper()
 	var response *http.Response
 	clustertest.Eventually(t, func() (err error) {
 		if response, err = http.Get(url); err == nil && response.StatusCode != http.StatusOK {
 			response.Body.Close()
+			if response.StatusCode == http.StatusGatewayTimeout {
+				t.Fatalf("%s was given to a server that could not take it", url)
+			}
 			return errors.New(response.Status)
 		}
 		return err
@@ -35,10 +38,10 @@ func openEvents(t *testing.T, url string) (instance string, ended chan error) {
 func TestOneQuietStreamKeepsItsFunctionAwakeUntilARelease(t *testing.T) {
 	t.Parallel()
 	fn, artifact := processtest.WaitingRoom(t)
-	fn.Quota, fn.Idle, fn.StreamGrace = 1, time.Second, time.Second
+	fn.Quota, fn.Idle, fn.StreamGrace = 1, time.Second, 5*time.Second
 	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
 	clustertest.Deploy(t, cluster, fn, artifact)
-	_, ended := openEvents(t, cluster.Gateways()[0]+"/function/waitingroom/events")
+	_, ended := openAnswer(t, cluster.Gateways()[0]+"/function/waitingroom/events")
 	select {
 	case err := <-ended:
 		t.Fatalf("the stream ended with %v", err)
@@ -66,12 +69,11 @@ func TestServerWithOneThreadGetsAnInstanceForEachStream(t *testing.T) {
 	clustertest.Deploy(t, cluster, fn, artifact)
 	room, streams := cluster.Gateways()[0]+"/function/room", map[string]chan error{}
 	for range fn.Quota - 1 {
-		instance, ended := openEvents(t, room+"/events")
+		instance, ended := openAnswer(t, room+"/events")
 		streams[instance] = ended
 	}
-	response, _ := clustertest.Get(t, room+"/")
-	if len(streams) != fn.Quota-1 || response.StatusCode != http.StatusOK {
-		t.Errorf("the streams have %d instances, and a request beside them got %s", len(streams), response.Status)
+	if other, _ := openAnswer(t, room+"/"); len(streams) != fn.Quota-1 || streams[other] != nil {
+		t.Errorf("the streams have %d instances, and %s answered a request beside them", len(streams), other)
 	}
 	for instance, ended := range streams {
 		if len(ended) > 0 {

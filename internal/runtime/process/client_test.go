@@ -96,7 +96,8 @@ func FuzzReadResponse(f *testing.F) {
 func TestABodyThatIsLeftUnreadIsNotTakenForARequest(t *testing.T) {
 	const hidden = "POST /after-clone HTTP/1.1\r\nHost: x\r\nForktree-Seed: chosen\r\n\r\n"
 	for _, method := range []string{"GET", "POST"} {
-		in := bufio.NewReader(bytes.NewReader(appendRequest(nil, abi.Request{Method: method, URI: "/", Body: []byte(hidden)}, exchange.Request{}, mayHideRequest([]byte(hidden)))))
+		asked := abi.Request{Method: method, URI: "/", Body: []byte(hidden)}
+		in := bufio.NewReader(bytes.NewReader(appendRequest(nil, asked, exchange.Request{}, mayHideRequest([]byte(hidden)))))
 		for request, err := http.ReadRequest(in); err == nil; request, err = http.ReadRequest(in) {
 			if request.URL.Path != "/" {
 				t.Errorf("after %s the server ran %s", method, request.URL)

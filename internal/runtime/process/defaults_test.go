@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/serve/dispatch"
@@ -127,7 +128,8 @@ func (s *subject) serviceTime(concurrency float64) time.Duration {
 	p.SetRights([]quota.Parcel{{Count: 1}})
 	p.SetTarget(1)
 	for range 10 {
-		if _, err := p.Run(s.t.Context(), 0, nil, s.fn.SampleRequest(), time.Now().Add(time.Minute)); err != nil {
+		sent := exchange.Request{Head: s.fn.SampleRequest()}
+		if _, err := p.Exchange(s.t.Context(), 0, nil, sent, time.Now().Add(time.Minute), false); err != nil {
 			s.t.Fatal(err)
 		}
 	}

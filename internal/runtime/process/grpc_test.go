@@ -29,7 +29,8 @@ func grpcMessage(m proto.Message) []byte {
 }
 
 func grpcCall(method string, m proto.Message) exchange.Request {
-	return exchange.Request{Head: abi.AppendRequest(nil, "POST", testService+method, "test", http.Header{"Content-Type": {abi.GRPC}}, grpcMessage(m))}
+	header := http.Header{"Content-Type": {abi.GRPC}}
+	return exchange.Request{Head: abi.AppendRequest(nil, "POST", testService+method, "test", header, grpcMessage(m))}
 }
 
 func grpcStream(method string, first proto.Message) (exchange.Request, *exchangetest.Pipe) {

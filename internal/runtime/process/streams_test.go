@@ -169,9 +169,9 @@ func checkDownloads(t *testing.T, in runtime.Instance) {
 
 func checkDeath(t *testing.T, in runtime.Instance) {
 	socket, _ := webSocket("/ws")
-	var streams []*exchangetest.Response
-	for _, r := range []exchange.Request{socket, getting("/events"), getting("/download?size=1e9"), getting("/download?size=999999999&stated")} {
-		streams = append(streams, open(t, in, r))
+	streams := []*exchangetest.Response{open(t, in, socket)}
+	for _, uri := range []string{"/events", "/download?size=999999999", "/download?size=999999999&stated"} {
+		streams = append(streams, open(t, in, getting(uri)))
 	}
 	unix.Kill(in.PID(), unix.SIGKILL)
 	for i, stream := range streams {

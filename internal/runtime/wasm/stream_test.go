@@ -16,7 +16,8 @@ import (
 
 func openStream(t *testing.T, in runtime.Instance, uri string) *exchangetest.Response {
 	t.Helper()
-	answer, _, err := in.(runtime.Pipeliner).InvokePipelined(t.Context(), nil, abi.AppendRequest(nil, "GET", uri, "test", nil, nil), patience)
+	request := abi.AppendRequest(nil, "GET", uri, "test", nil, nil)
+	answer, _, err := in.(runtime.Pipeliner).InvokePipelined(t.Context(), nil, request, patience)
 	response, err := exchangetest.Open(answer, err)
 	if err != nil {
 		t.Fatal(err)

@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -64,7 +65,8 @@ func TestCountsComeOutEvenAfterRequestsWereLinedUp(t *testing.T) {
 				if rand.N(300) == 0 {
 					uri, want = "/garbage?kb=40000", ""
 				}
-				answer, err := p.Run(t.Context(), 0, nil, abi.AppendRequest(nil, "GET", uri, "test", nil, nil), time.Now().Add(time.Second))
+				sent := exchange.Request{Head: abi.AppendRequest(nil, "GET", uri, "test", nil, nil)}
+				answer, err := p.Exchange(t.Context(), 0, nil, sent, time.Now().Add(time.Second), false)
 				if errors.Is(err, ErrBusy) || errors.Is(err, ErrRecheck) || errors.Is(err, runtime.ErrNotStarted) {
 					continue
 				}

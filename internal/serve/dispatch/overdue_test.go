@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -36,7 +37,8 @@ func TestInstanceIsReplacedAfterATimeOutOnlyIfItDoesNotRecover(t *testing.T) {
 	p.SetTarget(1)
 	expect := func(uri, want string, outcome error) {
 		t.Helper()
-		answer, err := p.Run(t.Context(), 0, nil, abi.AppendRequest(nil, "GET", uri, "test", nil, nil), time.Now().Add(time.Minute))
+		sent := exchange.Request{Head: abi.AppendRequest(nil, "GET", uri, "test", nil, nil)}
+		answer, err := p.Exchange(t.Context(), 0, nil, sent, time.Now().Add(time.Minute), false)
 		if got, _ := abi.ParseResponse(answer.Response); !errors.Is(err, outcome) || string(got.Body) != want {
 			t.Fatalf("%s gave %q, %v", uri, got.Body, err)
 		}

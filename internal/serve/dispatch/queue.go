@@ -59,11 +59,6 @@ func (p *Pool) Doubt() time.Duration {
 	return p.rules.Sizer.Doubt(p.rules.State())
 }
 
-// Run is Exchange for a request that is whole, and is run once at most.
-func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
-	return p.Exchange(ctx, client, dst, exchange.Request{Head: request}, startBy, false)
-}
-
 // A visit is a request's time at an instance.
 type visit struct {
 	on         *instance

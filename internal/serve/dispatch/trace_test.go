@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -45,7 +46,8 @@ func poolOn(t *testing.T, img *image.Image, source Source, instances int) *Pool 
 func buyInShow(t *testing.T, p *Pool, show, n int) {
 	size := showOracle.Offers() / shows
 	asked := oracle.Request{Key: uint64(show)*size + uint64(n)%size, Quantity: 1}
-	answer, err := p.Run(t.Context(), 0, nil, abi.AppendRequest(nil, "POST", "/", "test", nil, asked.AppendBody(nil, 0)), time.Now().Add(time.Minute))
+	sent := exchange.Request{Head: abi.AppendRequest(nil, "POST", "/", "test", nil, asked.AppendBody(nil, 0))}
+	answer, err := p.Exchange(t.Context(), 0, nil, sent, time.Now().Add(time.Minute), false)
 	if err == ErrRecheck {
 		return
 	}
@@ -136,7 +138,8 @@ func TestACloneThatStartedAheadIsReadyOnlyOnceItsPagesAreHere(t *testing.T) {
 	source.Stall = time.Millisecond
 	p.SetSource(source.Snapshot, &source)
 	arriving.FeedFaults()
-	if _, err := p.Run(t.Context(), 0, nil, fn.SampleRequest(), time.Now().Add(instances.StartLimit/2)); err != nil {
+	sent := exchange.Request{Head: fn.SampleRequest()}
+	if _, err := p.Exchange(t.Context(), 0, nil, sent, time.Now().Add(instances.StartLimit/2), false); err != nil {
 		t.Error(err)
 	}
 }
