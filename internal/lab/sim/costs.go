@@ -54,7 +54,7 @@ type Costs struct {
 	ReplyBytes   float64       `yaml:"reply_bytes"`
 
 	// A fork takes Fork until it can run its sample, once it has one of the
-	// Waiting blank processes. Those are started one at a time, each in Spawn.
+	// Waiting blank processes. Those are started one at a time, each in Spawn. A server needs none.
 	Fork      time.Duration `yaml:"fork"`
 	Wake      time.Duration `yaml:"wake,omitempty"` // the part of Fork that a frozen spare has left
 	Waiting   int           `yaml:"waiting"`
@@ -272,6 +272,6 @@ func (c Costs) For(runtime scenario.Runtime) Costs {
 		return c
 	}
 	c.Servers = true
-	c.HandOver, c.Spawn, c.Waiting, c.Exit = 650*us, 0, 8, 30*ms // restores do not wait for each other
+	c.HandOver, c.Exit = 650*us, 30*ms
 	return c
 }

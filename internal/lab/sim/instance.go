@@ -64,7 +64,7 @@ func (d *deployment) fork(source *instances.Source) {
 	}
 	d.core.Add(&in.Instance)
 	d.instances = append(d.instances, in)
-	wait, saved := d.wakeSpare(in.image)
+	restoring, saved := d.wakeSpare(in.image)
 	d.countProcess(1)
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceStarted, Instance: in.id, Mode: in.mode})
 	if in.image == nil {
@@ -73,39 +73,19 @@ func (d *deployment) fork(source *instances.Source) {
 	}
 	in.image.pins, in.image.awaitedUntil = in.image.pins+1, 0
 	in.wholeAtBirth, in.saved = in.image.whole, saved
-	if wait == 0 {
-		wait = d.cloneTime()
-	}
-	d.after(wait, func() {
+	sample := func() {
 		if !in.killed {
 			in.hot = d.fn.costs.HotChunks
 			in.begin(nil)
 		}
-	})
-}
-
-// cloneTime takes the next blank process, and starts another.
-func (d *deployment) cloneTime() time.Duration {
-	if d.Policy.Cold && d.now >= d.zero {
-		return d.fn.ColdStart
 	}
-	costs := &d.fn.costs
-	b := d.blanks[costs.Servers]
-	if b == nil {
-		b = &blanks{readyAt: make([]time.Duration, costs.Waiting)}
-		d.blanks[costs.Servers] = b
+	var wake time.Duration
+	if restoring != nil {
+		wake = d.fn.costs.Wake + d.compute(d.machine, 0, forkWakes)
+	} else {
+		restoring = d.beginRestore(0)
 	}
-	b.spawnedAt = max(b.spawnedAt, d.now) + costs.Spawn + d.compute(d.machine, costs.ForkCPU, forkWakes)
-	b.readyAt = append(b.readyAt, b.spawnedAt)
-	wait := max(0, b.readyAt[0]-d.now)
-	b.readyAt = b.readyAt[1:]
-	return wait + costs.Fork + d.compute(d.machine, 0, forkWakes)
-}
-
-// blanks are a node's waiting processes of one kind.
-type blanks struct {
-	readyAt   []time.Duration
-	spawnedAt time.Duration
+	d.afterRestore(restoring, func() { d.after(wake, sample) })
 }
 
 func (in *instance) takeLane() *lane {

@@ -48,7 +48,7 @@ type node struct {
 	syncing          bool
 	room             allot.Room
 	spares           int
-	blanks           map[bool]*blanks // by whether they are for servers
+	blanks           *blanks // nil at first
 	cpuAt            time.Duration
 	cpuUsed, idleCPU float64
 
@@ -71,7 +71,7 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	m.lives++
 	n := &node{
 		world: w, machine: m, clock: m.site.clock, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
-		loop: loop{timerAt: never}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode}, blanks: map[bool]*blanks{},
+		loop: loop{timerAt: never}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode},
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
 	if m.node, n.unconfirmed = n, unconfirmed; unconfirmed {

@@ -165,3 +165,26 @@ func TestDeadSitesBuyersSpreadEvenlyOverTheFleet(t *testing.T) {
 		}
 	}
 }
+
+func TestOneServersRestoreLeavesTheOtherCoresFree(t *testing.T) {
+	w := smallWorld(t, `functions:
+  - {name: checkout, runtime: java, heap_mb: 10, service_ms: 1, quota: 8, traffic: {rps: [[0, 1], [1, 1]]}}`)
+	w.playSoundly(t)
+	d := w.machines[0].node.deployments[0]
+	for _, atOnce := range []int{1, 32} {
+		began, used := w.now, d.machine.cores.used(w.now)
+		var last *restore
+		for range atOnce {
+			last = d.beginRestore(0)
+		}
+		wait := d.compute(d.machine, 0, 0)
+		w.advance(w.now + 2*time.Second)
+		work := float64(atOnce) * d.fn.costs.ForkCPU.Seconds()
+		if took := last.endsAt - began; took.Seconds() < 0.95*work/w.Costs.Cores || d.machine.cores.used(w.now)-used < 0.99*work {
+			t.Errorf("%d restores took only %v, or were not paid for", atOnce, took)
+		}
+		if wait > time.Duration(1+atOnce/8)*timeSlice {
+			t.Errorf("a request waits %v behind %d restores", wait, atOnce)
+		}
+	}
+}
