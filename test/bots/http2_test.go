@@ -1,0 +1,45 @@
+package bots
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// stallInHTTP2 is all that a bot says on a connection: 250 requests, of which half send no body and none gives its answer a window.
+func stallInHTTP2() []byte {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for name, value := range map[string]string{":method": "POST", ":path": "/function/" + function + "/", ":scheme": "http", ":authority": "a"} {
+		_ = encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true})
+	}
+	all := bytes.NewBufferString(http2.ClientPreface)
+	frames := http2.NewFramer(all, nil)
+	_ = frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	for i := range uint32(250) {
+		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: i%2 == 0})
+	}
+	return all.Bytes()
+}
+
+// The bot asks for all of the budget in each half second.
+func TestOneAddressCannotFillAGatewayWithStalledRequestsInHTTP2(t *testing.T) {
+	doors := openSale(t, direct, func(fn *manifest.Function) { fn.Quota, fn.Min, fn.Deadline = 8, 8, buyersPatience }, "--client-memory-mb=28")[:1]
+	stall := stallInHTTP2()
+	every(t, 125*time.Millisecond, 200, func(ctx context.Context) {
+		if c, err := connect(doors[0], botAt(0)); err == nil {
+			defer c.Close()
+			defer context.AfterFunc(ctx, func() { c.Close() })()
+			_, _ = c.Write(stall)
+			_, _ = io.Copy(io.Discard, c)
+		}
+	})
+	sellThrough(t, doors, 5*time.Millisecond, 1000, after(3*time.Second))
+}
