@@ -17,7 +17,8 @@ import (
 func stallInHTTP2() []byte {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for name, value := range map[string]string{":method": "POST", ":path": "/function/" + function + "/", ":scheme": "http", ":authority": "a"} {
+	const path = "/function/" + function + "/"
+	for name, value := range map[string]string{":method": "POST", ":path": path, ":scheme": "http", ":authority": "a"} {
 		_ = encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true})
 	}
 	all := bytes.NewBufferString(http2.ClientPreface)
@@ -31,7 +32,8 @@ func stallInHTTP2() []byte {
 
 // The bot asks for all of the budget in each half second.
 func TestOneAddressCannotFillAGatewayWithStalledRequestsInHTTP2(t *testing.T) {
-	doors := openSale(t, direct, func(fn *manifest.Function) { fn.Quota, fn.Min, fn.Deadline = 8, 8, buyersPatience }, "--client-memory-mb=28")[:1]
+	adjust := func(fn *manifest.Function) { fn.Quota, fn.Min, fn.Deadline = 8, 8, buyersPatience }
+	doors := openSale(t, direct, adjust, "--client-memory-mb=28")[:1]
 	stall := stallInHTTP2()
 	every(t, 125*time.Millisecond, 200, func(ctx context.Context) {
 		if c, err := connect(doors[0], botAt(0)); err == nil {

@@ -78,9 +78,9 @@ func residentMB(b *testing.B, node *local.Node) float64 {
 }
 
 // settleTime lets the nodes collect what the deploys have left.
-const settleTime = 6 * time.Second
+const settleTime = 4 * time.Second
 
-// BenchmarkSlowDownload takes 1 GB across a hop at 50 MB a second, after a pause, and reports the most that each node grew by.
+// BenchmarkSlowDownload takes 1 GB across a hop at 100 MB a second, after a pause, and reports the most that each node grew by.
 func BenchmarkSlowDownload(b *testing.B) {
 	for _, h2 := range []bool{false, true} {
 		b.Run(fmt.Sprint("h2=", h2), func(b *testing.B) {
@@ -91,7 +91,7 @@ func BenchmarkSlowDownload(b *testing.B) {
 			must(b, err)
 			defer response.Body.Close()
 			time.Sleep(2 * time.Second)
-			pace := time.Tick(20 * time.Millisecond)
+			pace := time.Tick(10 * time.Millisecond)
 			for range 1000 {
 				<-pace
 				_, err := io.CopyN(io.Discard, response.Body, 1e6)
@@ -109,15 +109,22 @@ func BenchmarkSlowDownload(b *testing.B) {
 func BenchmarkIdleStreams(b *testing.B) {
 	const streams, openers, deadline = 10_000, 8, 250 * time.Millisecond
 	for _, c := range []struct {
-		name    string
-		hop, h2 bool
-		host    string
+		name, host string
+		door       func(*shop) door
+		h2, apart  bool // apart gives each stream its own connection
 	}{
-		{"hop", true, false, inHTTP1}, {"local-h2", false, true, inHTTP1}, {"local-h2c", false, false, inH2C},
+		{name: "hop", host: inHTTP1, door: func(s *shop) door { return s.hop }},
+		{name: "local-h2", host: inHTTP1, door: func(s *shop) door { return s.local }, h2: true},
+		{name: "local-h2c", host: inH2C, door: func(s *shop) door { return s.local }},
+		{name: "hop-TLS", host: inHTTP1, door: func(s *shop) door { return s.secure }},
+		{name: "hop-TLS-h2-apart", host: inHTTP1, door: func(s *shop) door { return s.secure }, h2: true, apart: true},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			s := openShop(b, 6)
-			d := map[bool]door{false: s.local, true: s.hop}[c.hop]
+			d := c.door(s)
+			if d.tls {
+				s.entry = s.Nodes[2]
+			}
 			time.Sleep(settleTime)
 			entry, serving := residentMB(b, s.entry), residentMB(b, s.serving)
 
@@ -139,6 +146,9 @@ func BenchmarkIdleStreams(b *testing.B) {
 				opening.Go(func() {
 					client := d.client(b, c.h2)
 					for range streams / openers {
+						if c.apart {
+							client = d.client(b, c.h2)
+						}
 						request, _ := http.NewRequestWithContext(b.Context(), http.MethodGet, d.url(c.host)+"/quiet", nil)
 						request.Header.Set("Accept", "text/event-stream")
 						if response, err := client.Do(request); err != nil || response.StatusCode != http.StatusOK {

@@ -69,7 +69,8 @@ func compareWithDirect(t *testing.T, direct, d door) {
 
 var (
 	// ofTheWay matches the fields that tell of a request's way or time, or that frame its body.
-	ofTheWay   = regexp.MustCompile(`^(Forktree-|X-Forwarded-|(Forwarded|Via|Host|Date|Connection|Te|Expect|Transfer-Encoding|Content-Length)$)`)
+	ofTheWay = regexp.MustCompile(`^(Forktree-|X-Forwarded-|(Forwarded|Via|Host|Date|Connection|Te|Expect|Transfer-Encoding|Content-Length)$)`)
+
 	timestamps = regexp.MustCompile(`"timestamp":\d+|dur=[\d.]+`)
 )
 

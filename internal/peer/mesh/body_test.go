@@ -208,6 +208,24 @@ func TestTimeoutCountsAgainstThePeerAndNotTheUploader(t *testing.T) {
 	})
 }
 
+func TestOneClientsStreamsHoldUpAnothersForOnePiece(t *testing.T) {
+	for _, size := range []int{smallPiece, turnBytes} {
+		var o outbox
+		piece := make([]byte, size)
+		for range 5000 {
+			o.add(newMessage(kindData, 1, piece))
+		}
+		other, checkout := newMessage(kindData, 3, piece), newMessage(kindReply, 2, nil)
+		other.client = 1
+		o.add(other)
+		o.add(checkout)
+		o.take(o.take(nil))
+		if !other.left || !checkout.left {
+			t.Errorf("behind pieces of %d bytes, two writes took the other's piece: %v, and a reply: %v", size, other.left, checkout.left)
+		}
+	}
+}
+
 type firstVersion struct{ net.Conn }
 
 func (firstVersion) Protocol() string { return "mesh/1" }

@@ -141,12 +141,49 @@ func (l *lane) takePiece(dst []byte) []byte {
 	return dst
 }
 
+// A sharedLane lets its clients take turns of one message.
+type sharedLane struct {
+	queues map[uint64]*lane
+	turns  []uint64 // the clients that have a queue
+	bytes  int
+}
+
+func (l *sharedLane) push(m *message) {
+	if l.queues == nil {
+		l.queues = map[uint64]*lane{}
+	}
+	if l.queues[m.client] == nil {
+		l.queues[m.client], l.turns = &lane{}, append(l.turns, m.client)
+	}
+	l.queues[m.client].push(m)
+	l.bytes += headerSize + m.size
+}
+
+// takeFrames appends one turn of whole frames.
+func (l *sharedLane) takeFrames(dst []byte) []byte {
+	for end := len(dst) + turnBytes; len(l.turns) > 0 && len(dst) < end; l.turns = l.turns[1:] {
+		queue := l.queues[l.turns[0]]
+		m := queue.first
+		if !m.withdrawn {
+			dst = appendFrame(dst, m.kind, m.id, m.parts...)
+		}
+		queue.pop()
+		l.bytes -= headerSize + m.size
+		if queue.first == nil {
+			delete(l.queues, m.client)
+		} else {
+			l.turns = append(l.turns, m.client)
+		}
+	}
+	return dst
+}
+
 // An outbox is what waits to be written to one connection. Its lanes take turns,
 // so that a large body holds up a checkout, a note or a ping for one piece only.
 type outbox struct {
-	control      lane // all but calls, their cancellations and replies
-	short, long  lane // calls and replies, up to turnBytes and above
-	events, bulk lane // bodies' pieces, up to smallPiece and above
+	control      lane       // all but calls, their cancellations and replies
+	short, long  lane       // calls and replies, up to turnBytes and above
+	events, bulk sharedLane // bodies' pieces, up to smallPiece and above
 }
 
 // add queues a message, unless its lane is too full for one of its kind.
@@ -159,16 +196,17 @@ func (o *outbox) add(m *message) bool {
 		if m.size > turnBytes {
 			l = &o.long
 		}
-	case kindData, kindEnd:
-		l = &o.events
+	case kindData, kindEnd: // bounded, since each body has one at a time
 		if m.size > smallPiece {
-			l = &o.bulk
+			o.bulk.push(m)
+		} else {
+			o.events.push(m)
 		}
+		return true
 	}
 	switch m.kind {
 	case kindReply, kindReplyWithBody: // bounded by swamped, and by how many calls the node serves at once
 	case kindCancel: // bounded by the calls
-	case kindData, kindEnd: // one for each body
 	case kindNote, kindCall, kindCallWithBody:
 		if l.bytes > maxBacklog {
 			return false
@@ -178,7 +216,7 @@ func (o *outbox) add(m *message) bool {
 			return false
 		}
 	}
-	if l == &o.long || l == &o.bulk {
+	if l == &o.long {
 		l.insert(m)
 	} else {
 		l.push(m)

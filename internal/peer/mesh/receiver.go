@@ -15,7 +15,7 @@ const (
 	firstWindow, minWindow, maxWindow = 256 << 10, 64 << 10, 4 << 20
 	// maxWidening bounds what all of a node's windows have beyond firstWindow.
 	maxWidening = 32 << 20
-	// Pieces of over smallPiece bytes are bulk: they take turns by client, and wait in pooled buffers.
+	// Pieces of over smallPiece bytes are bulk: they have a lane of their own, and wait in pooled buffers.
 	smallPiece = 4 << 10
 )
 

@@ -22,7 +22,7 @@ const (
 
 	// sweepEvery is how often the room looks at what its streams have come to hold.
 	sweepEvery = 100 * time.Millisecond
-	// A path is known for its streams once one has been open for lastingStream.
+	// Up to lastingStream, a stream may be an ordinary answer that was written in parts. A drain leaves it alone.
 	lastingStream = time.Second
 )
 
@@ -161,12 +161,12 @@ func (r *streamRoom) sweep() {
 	age := now.Sub(r.budget.born)
 	var slow []slowStream
 	for s := range r.open {
-		if !r.drainingSince.IsZero() && s.grace >= 0 && min(now.Sub(r.drainingSince), now.Sub(s.began)) >= s.grace {
-			r.end(s)
-			continue
-		}
-		if now.Sub(s.began) >= lastingStream {
+		if lasted := now.Sub(s.began); lasted >= lastingStream {
 			r.paths.add(age, s.path)
+			if !r.drainingSince.IsZero() && s.grace >= 0 && min(now.Sub(r.drainingSince), lasted) >= s.grace {
+				r.end(s)
+				continue
+			}
 		}
 		bytes, waste := s.fixed, 0.0
 		for _, f := range []*flow{&s.up, &s.down} {

@@ -315,7 +315,8 @@ func TestBodyThatOnlyACloseEndsIsResetIfItFails(t *testing.T) {
 
 func TestWebSocketCarriesBytesOnlyOnceTheServerHasAgreed(t *testing.T) {
 	for _, forwarded := range []bool{false, true} {
-		c := call(t, newStreamShop(t, forwarded, Options{}).Server, "GET /function/f/no"+askForWebSocket+"GET /function/f/echo"+askForWebSocket+"early")
+		s := newStreamShop(t, forwarded, Options{})
+		c := call(t, s.Server, "GET /function/f/no"+askForWebSocket+"GET /function/f/echo"+askForWebSocket+"early")
 		c.expect(t, "GET", http.StatusOK, "0 bytes")
 		if got := c.expect(t, "GET", http.StatusSwitchingProtocols, "").Header; got.Get("Upgrade") != webSocket || len(got["Connection"]) != 1 {
 			t.Error(got)
