@@ -72,7 +72,8 @@ func openShop(t testing.TB, instances int) *shop {
 	s.serving, s.entry = s.Nodes[0], s.Nodes[1]
 	for name, protocol := range map[string]string{"one": "http1", "two": "h2c"} {
 		fn, err := manifest.Parse("forktree.yaml", fmt.Appendf(nil, `{name: %s, protocol: %s, min: %d, quota: %[3]d, runtime: process,
-			command: [./site], port: 8080, ready: /get, sample: {path: /get}, concurrency: 64, deadline: 1m, timeout: 1m, stream_grace: 1s}`,
+			command: [./site, "127.0.0.1:8080"], port: 8080, ready: /get, sample: {path: /get},
+			concurrency: 64, deadline: 1m, timeout: 1m, stream_grace: 1s}`,
 			name, protocol, instances))
 		must(t, err)
 		artifact, err := process.Build(t.Context(), folder, fn)
@@ -87,7 +88,7 @@ func openShop(t testing.TB, instances int) *shop {
 	s.direct, s.proxy, s.proxyTLS = door{"direct", at(0), false}, door{"HAProxy", at(1), false}, door{"HAProxy+TLS", at(2), true}
 	s.local, s.hop = door{"local", s.serving.GatewayAddr, false}, door{"hop", s.entry.GatewayAddr, false}
 	s.secure = door{"hop+TLS", s.Nodes[2].GatewayAddr, true}
-	background(t, "env", fmt.Sprint("PORT=", ports[0]), filepath.Join(folder, "site"))
+	background(t, filepath.Join(folder, "site"), s.direct.addr)
 	startHAProxy(t, s.proxy, s.local, s.hop)
 	startHAProxy(t, s.proxyTLS, s.secure, s.secure)
 	s.awaitServing(t, append(s.doors(), s.direct)...)

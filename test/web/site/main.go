@@ -27,7 +27,7 @@ func main() {
 	routes.Handle("/grpc.testing.TestService/", rpc)
 	routes.HandleFunc("/quiet", quiet)
 	routes.HandleFunc("/zeros", zeros)
-	server := &http.Server{Addr: "127.0.0.1:" + os.Getenv("PORT"), Handler: routes, Protocols: new(http.Protocols)}
+	server := &http.Server{Addr: os.Args[1], Handler: routes, Protocols: new(http.Protocols)}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	log.Fatal(server.ListenAndServe())
