@@ -83,6 +83,20 @@ func besideIdle(b *testing.B, count int, kind func(name string) manifest.Functio
 	}
 	b.ReportMetric(float64(live), "instances")
 	b.ReportMetric(float64(len(status.Shortfalls)+len(status.Unreachable)), "status-faults")
+	killPlanner(b, cluster)
+}
+
+// killPlanner reports what the other nodes' buyers lose when the first site's planner dies under half the peak.
+func killPlanner(b *testing.B, cluster *local.Cluster) {
+	buyers, half := newBuyers(cluster), func(time.Duration) float64 { return *idlePeak / 2 }
+	buyers.nodes = cluster.Nodes[1:]
+	buyers.offer(2*time.Second, half)
+	changes := roleChanges(cluster)
+	if err := cluster.Nodes[0].Kill(); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(100*buyers.offer(6*time.Second, half), "killed-lost-%")
+	b.ReportMetric(float64(roleChanges(cluster)-changes), "killed-role-changes")
 }
 
 func idleName(i int) string { return fmt.Sprintf("idle-%04d", i) }
