@@ -30,7 +30,15 @@ for the CPU figures, and then a spike to 4,500. Idle functions are tiny WebAssem
 | Nothing | 12.3 | 2.1 | 4.0 / 1.5 | 312 | 0 | | 0.04 |
 | 100 clones, at 52c1c829 | 137 | 13.6 | 12.0 / 3.1 | 19,766 | 0 | 37 | 0.07 |
 | 1,000 clones, before the last cuts | 18.1 | 7.3 | 10.0 / 5.3 | 341 | 0 | 33 | 0.37 |
-FINALROWS
+| 1,000 clones | 20.9 | 4.8 | 7.3 / 3.6 | 404 | 0 | 54 | 0.39 |
+| 1,000 replicas, with an instance each | 20.9 | 5.5 | 16.7 / 5.6 | 388 | 0 | 58 | 0.40 |
+| The same on 12 cores of a Xeon, with a spike to 2,000 | 20.6 | 7.0 | 20.5 / 6.7 | 313 | 0 | 18 | 0.73 |
+
+**The planner misses its target of 20% by a point.** Members meet theirs of 8%. Twelve of the planner's points are the one busy function's, on 20 nodes.
+Why it rose from 18.1 was not traced: other work had landed in between, and each figure is one run. The replicas' nodes were still reporting at the busy period during the time "at rest".
+
+In the last three runs the planner was then killed under half the peak. The other nodes' buyers lost nothing, and about one change of role was logged for each node.
+The first requests to 40 idle functions were all answered, within 37 ms.
 
 The last cuts were made together: a node's own inventory is shared by its peers, rounds are slower with very many functions, and three loops of each turn no longer go through all of them.
 
@@ -60,5 +68,6 @@ One search for standby copies among 1,000 functions on 20 nodes took 2.2 s, and 
 
 ## Left
 
+In the planner's profile at 18.1%, the site's step was 2.7 points, decoding 1.2 and the search for standby copies 1.0. Shorter messages and rarer idle turns are the next things to try.
 Each node still looks at every function every two seconds, and has a pool and a gateway entry for each: about 50 kB a function. A change of the catalog copies the table of functions on every node.
 The planners' waits are as coarse as an idle function's turns. Idle replicas that are real servers were not measured.
