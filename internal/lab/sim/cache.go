@@ -12,6 +12,9 @@ import (
 // The behaviour in this file mirrors the disk cache of packages depot and diskcache. A load here comes from the
 // disk alone or from other nodes alone, whichever the planner predicts to be quicker. A real one may use both.
 
+// The most bytes that a copy into the cache takes in a second.
+const cachePackedPace, cacheUnpackedPace = 100e6, 200e6
+
 func (n *node) cacheLimit() int64 {
 	if !n.fillsStandby() {
 		return 0
@@ -43,7 +46,7 @@ func (p depotPort) Cache(r *rules.Revision, feed source.Feed, displace []string)
 	}
 	// It travels as a standby image does, but is not among the node's.
 	img := &image{node: p.node, snapshot: s, began: p.now, have: source.NewSet(s.runs), purpose: rules.Standby}
-	img.threads.perSecond, img.pace.perSecond = 1, standbyPace*s.wireBytes/s.memoryBytes
+	img.threads.perSecond, img.pace.perSecond = 1, min(cachePackedPace, cacheUnpackedPace*s.wireBytes/s.memoryBytes)
 	p.cached, p.caching = kept, img
 	if p.copiesQuickly() {
 		img.copyQuickly()
@@ -53,7 +56,7 @@ func (p depotPort) Cache(r *rules.Revision, feed source.Feed, displace []string)
 		img.download(feed)
 		return nil
 	}
-	p.after(seconds(s.memoryBytes/standbyPace), func() { // it is written from the node's own image
+	p.after(seconds(s.wireBytes/img.pace.perSecond), func() { // it is written from the node's own image
 		if p.caching == img {
 			img.count = s.runs
 			img.progressed()

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A copy goes to the disk flushChunks at a time, and takes flushTime for them at least. That is the 100 MB/s of a
-	// copy into standby memory.
+	// A copy goes to the disk flushChunks at a time.
 	flushChunks = 16
-	flushTime   = flushChunks * snapshot.ChunkSize * time.Second / 100e6
+	// It takes no more than packedPace bytes a second from the link, and checks no more than unpackedPace.
+	packedPace, unpackedPace = 100e6, 200e6
 )
 
 var (
@@ -40,6 +40,7 @@ type Writer struct {
 
 	mu        sync.Mutex // guards the fields below
 	unflushed int
+	packed    int // their bytes
 	flushedAt time.Time
 }
 
@@ -51,13 +52,19 @@ func (w *Writer) Add(c snapshot.Chunk) error {
 		return err
 	}
 	w.unflushed++
+	w.packed += len(c.Payload)
 	if w.unflushed < flushChunks {
 		return nil
 	}
 	err := w.file.Flush()
-	time.Sleep(flushTime - time.Since(w.flushedAt))
-	w.unflushed, w.flushedAt = 0, time.Now()
+	time.Sleep(flushTime(w.packed) - time.Since(w.flushedAt))
+	w.unflushed, w.packed, w.flushedAt = 0, 0, time.Now()
 	return err
+}
+
+// flushTime is the least that flushChunks of so many packed bytes take.
+func flushTime(packed int) time.Duration {
+	return max(time.Duration(packed)*time.Second/packedPace, flushChunks*snapshot.ChunkSize*time.Second/unpackedPace)
 }
 
 // Bitmap returns the set of chunks written so far.
