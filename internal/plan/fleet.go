@@ -109,6 +109,14 @@ func (f *Function) Transfer() time.Duration {
 	return max(10*time.Millisecond, time.Duration(float64(f.WireBytes)/bytesPerSecond*float64(time.Second)))
 }
 
+// Derating scales the load at which a site sends the function's requests to others.
+func (f *Function) Derating() float64 {
+	if len(f.Calls) > 0 {
+		return tuning.CallerCapacity
+	}
+	return 1
+}
+
 // Floor is the instances that the function must have under the hold.
 func (f *Function) Floor(hold Hold) int { return min(max(hold.Instances, f.Min), f.Quota) }
 

@@ -151,15 +151,16 @@ type Order struct {
 	Allotment allot.Allotment `cbor:",omitzero"`
 	// Keep is the node's part of the ready instances that make up the floor, or nil
 	// if the planner cannot tell. The node acts on Agent.Keep, which follows it.
-	Keep     *int `cbor:",omitempty"`
-	Fetch    *Fetch
-	Follow   *Fetch         `cbor:",omitempty"` // other peers and sources for an image that is on its way
-	Give     map[string]int // rights; sent once
-	Recall   bool           `cbor:",omitempty"` // instances are retired to free them, if need be
-	Retain   int            `cbor:",omitempty"` // rights that Give must leave the node
-	Routes   *route.Table
-	Outlook  Outlook
-	ScaleOut *ScaleOut
+	Keep      *int `cbor:",omitempty"`
+	Fetch     *Fetch
+	Follow    *Fetch         `cbor:",omitempty"` // other peers and sources for an image that is on its way
+	Unhurried bool           `cbor:",omitempty"` // that image should leave the cores to requests
+	Give      map[string]int // rights; sent once
+	Recall    bool           `cbor:",omitempty"` // instances are retired to free them, if need be
+	Retain    int            `cbor:",omitempty"` // rights that Give must leave the node
+	Routes    *route.Table
+	Outlook   Outlook
+	ScaleOut  *ScaleOut
 
 	Worth       float32 `cbor:",omitempty"` // of this node's copy: see package standby
 	Standby     *Fetch  `cbor:",omitempty"` // a slow copy into standby memory
@@ -261,6 +262,8 @@ type SiteSummary struct {
 	// Own is the busy instances that its own clients need, whatever its room. It is given only where starts or requests are slow.
 	Own float64 `cbor:",omitempty"`
 
+	Claimed float64 `cbor:",omitempty"` // as in Local
+
 	// Instances.
 	Want, Ready, Live int
 	Rights, Room      int
@@ -268,6 +271,7 @@ type SiteSummary struct {
 	Limit             int     // what its nodes can run now; rights that are on their way out do not count
 	Useful            int     // rights that nodes with the image, or getting it, could spend at once
 	Covered           float64 // what the planner counts on those nodes to run
+	CoveredNow        int     // the part of that on nodes which serve already
 	Capacity          float64
 	Spendable         int // the rights that its serving nodes have, and the room left on the brisk ones
 	Users             int // nodes that have room, and have the image or are getting it
@@ -319,7 +323,12 @@ type SitePlan struct {
 	Spill    []route.Site
 	Further  []route.Site `cbor:",omitempty"` // the other sites that serve, while a node is Lost
 	// Attainable is the rights that the site would have if demand filled the quota, or 0 if the lead has not said.
-	Attainable int `cbor:",omitempty"`
+	Attainable int         `cbor:",omitempty"`
+	Holders    Sufficiency `cbor:",omitempty"`
+	// Reserve is the busy instances that the site should be able to take over from a lost one, without a start.
+	Reserve float64 `cbor:",omitempty"`
+	// Most is the instances that the site may plan for, so that the others keep rights enough to take over. It is 0 for no limit.
+	Most int `cbor:",omitempty"`
 	// Overflow is the busy instances that other sites need here, because they are full.
 	Overflow float64 `cbor:",omitempty"`
 	// Inflow is the same by the forecast of their rates.
@@ -343,6 +352,15 @@ type SitePlan struct {
 	Recall        bool         `cbor:",omitempty"` // they may be taken from running instances
 	Retain        int          `cbor:",omitempty"` // rights that Give must leave the site
 }
+
+// A Sufficiency compares the room of a function's holders, in all sites together, with its demand.
+type Sufficiency uint8
+
+const (
+	TooFew   Sufficiency = iota // or the lead has not said
+	NoMargin                    // they would be too few without one of the sites
+	Ample
+)
 
 // A Probe asks whether a node is there, or is its answer.
 type Probe struct {

@@ -41,6 +41,7 @@ type ModeFacts struct {
 	NearParent bool   // a node of the same site holds the whole image
 	FreeSlots  bool   // at both ends, as far as the planner knows
 	Serving    bool   // the node runs an older snapshot meanwhile
+	Unhurried  bool   // other nodes can serve meanwhile, and this one has other work
 }
 
 // A Mode is how a fork starts.
@@ -65,6 +66,8 @@ func (Default) Mode(f ModeFacts) Mode {
 		return Mode{Lazy: lazy, Eager: lazy, Why: "the scale request asked for it"}
 	case f.Serving:
 		return Mode{Why: "the node serves from the older snapshot meanwhile"}
+	case f.Unhurried:
+		return Mode{Why: "other nodes serve meanwhile, so the copy leaves the cores to busy functions"}
 	case !f.FreeSlots:
 		return Mode{Why: "no link slot is free"}
 	case !f.NearParent:

@@ -26,3 +26,5 @@ func (b blind) SendTime(_ heat.Report, job heat.Job, receiving bool) time.Durati
 }
 
 func (blind) FaultTime(heat.Report, int) time.Duration { return time.Millisecond }
+
+func (blind) Appeal(float64) float64 { return 1 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/share"
 )
 
@@ -17,5 +18,26 @@ func (c *census) planAttainable() {
 	}
 	for i, rights := range share.Divide(c.outlook.FleetHeld, claims) {
 		c.counted[i].plan.Attainable = max(rights, 1)
+	}
+}
+
+// judgeHolders tells the sites whether all holders together suffice for the demand, as far as the quota allows that.
+func (c *census) judgeHolders() {
+	var busy, covered, largest float64
+	for _, s := range c.counted {
+		busy += max(s.Claimed, s.busy(0, c.calmService))
+		covered, largest = covered+float64(s.CoveredNow), max(largest, float64(s.CoveredNow))
+	}
+	busy = min(busy, float64(c.outlook.FleetHeld))
+	mayLoseOne := len(c.counted) > 1 && !c.outlook.Awaiting // just after one loss, no cores are spare to prepare for another
+	holders := plan.Ample
+	switch {
+	case covered < busy:
+		holders = plan.TooFew
+	case covered-largest < busy && mayLoseOne:
+		holders = plan.NoMargin
+	}
+	for _, s := range c.counted {
+		s.plan.Holders = holders
 	}
 }

@@ -50,6 +50,7 @@ type census struct {
 	counted     []*counted // the sites that know the function
 	outlook     plan.Outlook
 	calmService time.Duration
+	chained     bool // it calls other functions, or is called
 }
 
 type counted struct {
@@ -133,11 +134,14 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	c.divideStaged()
 	c.planCapacity()
 	c.planAttainable()
+	c.judgeHolders()
+	c.planReserve()
 	c.planOverflow()
 	c.planClaims()
 	c.planSpill()
 	c.planImports(hold)
 	c.planStandbyImports()
+	c.planMost()
 	c.moveRights(hold)
 	for _, s := range c.counted {
 		plans[s.index] = append(plans[s.index], s.plan)

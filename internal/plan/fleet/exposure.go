@@ -1,6 +1,12 @@
 package fleet
 
-import "github.com/forktree/forktree/internal/plan/quota"
+import (
+	"cmp"
+	"math"
+
+	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
 
 // A lost site's buyers move to the others at once, and its rights are stranded. journal/decisions/lost-site.md has the evidence.
 
@@ -17,6 +23,42 @@ func (c *census) nodes() (nodes int) {
 func (c *census) limitExposure(accounts []quota.Account) {
 	nodes := c.nodes()
 	for i, s := range c.counted {
-		accounts[i].Share = quota.SiteShare(c.outlook.FleetHeld, c.nodesOf(s), nodes)
+		a := &accounts[i]
+		a.Share = quota.SiteShare(c.outlook.FleetHeld, c.nodesOf(s), nodes)
+		a.Needed = min(a.Needed, cmp.Or(s.plan.Most, a.Needed))
+	}
+}
+
+// planMost keeps a site from drawing rights that the others would need after its loss. In a chain of
+// calls, a slow moment anywhere below reads as more demand, and the instances that it brought would stay.
+func (c *census) planMost() {
+	nodes, busy := c.nodes(), 0.0
+	for _, s := range c.counted {
+		busy += s.busy(2*tuning.RebalanceEvery, c.calmService)
+	}
+	expendable := c.outlook.FleetHeld - int(math.Ceil(busy/tuning.SurvivorsFill))
+	for _, s := range c.counted {
+		if c.chained && s.Entry.Active() && s.Successors+s.Departing == 0 {
+			own := tuning.CallerCapacity*s.Entry.Once*c.calmService.Seconds() + max(s.plan.Inflow, s.plan.Overflow)
+			share := quota.SiteShare(c.outlook.FleetHeld, c.nodesOf(s), nodes)
+			s.plan.Most = max(share, expendable, int(math.Ceil(own)), s.plan.Outlook.Floor, s.staged)
+		}
+	}
+}
+
+// planReserve has each site run instances for the buyers that it would inherit from the busiest other one.
+// A function by itself starts them in time. In a chain of calls each start waits for the one before.
+func (c *census) planReserve() {
+	if !c.chained || !c.policy.Automatic() {
+		return
+	}
+	nodes := c.nodes()
+	for _, lost := range c.counted {
+		perNode := lost.busy(0, c.calmService) / float64(max(1, nodes-c.nodesOf(lost)))
+		for _, s := range c.counted {
+			if s != lost && s.Entry.Active() {
+				s.plan.Reserve = max(s.plan.Reserve, perNode*float64(c.nodesOf(s)))
+			}
+		}
 	}
 }

@@ -44,8 +44,16 @@ type Input struct {
 // Step returns, for each site of the input, the plans of its functions.
 func (p *Planner) Step(in Input) [][]plan.SitePlan {
 	plans := make([][]plan.SitePlan, len(in.Sites))
+	called := map[string]bool{}
 	for _, fn := range in.Functions {
-		p.census(in, fn).decide(plans)
+		for _, callee := range fn.Calls {
+			called[callee] = true
+		}
+	}
+	for _, fn := range in.Functions {
+		c := p.census(in, fn)
+		c.chained = len(fn.Calls) > 0 || called[fn.Name]
+		c.decide(plans)
 	}
 	p.steppedAt = in.Now
 	return plans

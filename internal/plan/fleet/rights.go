@@ -148,9 +148,10 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		return round(func(s *counted) int { return s.plan.Outlook.Floor }, func(*counted) int { return 0 })
 	}
 	own := func(s *counted) float64 { return demand.Staff(s.busy(0, cmp.Or(s.Service, c.outlook.Service))) }
+	// A caller is as slow as its calls, and those would go to another site if a callee lost its rights.
 	recalled := round(
 		func(s *counted) int { return s.Want },
-		func(s *counted) int { return s.Rights - s.Sluggish },
+		func(s *counted) int { return s.Rights - s.Sluggish*btoi(!c.chained) },
 	)
 	return append(recalled, round(
 		func(s *counted) int { return int(own(s) * (1 - tuning.OwnMargin)) },

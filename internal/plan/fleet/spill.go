@@ -62,7 +62,9 @@ func (c *census) spillNow() []spill.Flow {
 	load := func(s *counted) float64 {
 		return s.Entry.Sub(s.Awaited).Forecast(2*tuning.FleetPeriod) * cmp.Or(c.outlook.Service, tuning.UnknownService).Seconds()
 	}
-	capacity := func(s *counted) float64 { return s.Capacity * plan.RelativeSpeed(s.Service, c.outlook.Service) }
+	capacity := func(s *counted) float64 {
+		return s.Capacity * c.fn.Derating() * plan.RelativeSpeed(s.Service, c.outlook.Service)
+	}
 	_, flows := c.match(load, capacity)
 	return flows
 }

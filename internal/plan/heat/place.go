@@ -2,6 +2,7 @@ package heat
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ type Placer interface {
 	Predict(Candidate, Job) Prediction
 	// Rank puts predictions in the order in which to use them.
 	Rank([]Prediction, *rand.Rand)
+	// Appeal weighs a holder's part of a function's instances, given the share of its room that other functions are expected to take.
+	Appeal(crowding float64) float64
 	// SendTime predicts how long a node takes to send one image.
 	SendTime(r Report, job Job, receiving bool) time.Duration
 	// FaultTime predicts how long a holder with so many lazy links takes over a page fault.
@@ -35,6 +38,9 @@ func (Measured) Rank(predictions []Prediction, random *rand.Rand) {
 	}
 	slices.SortStableFunc(predictions, func(a, b Prediction) int { return cmp.Compare(shaken[b.Node], shaken[a.Node]) })
 }
+
+// Appeal halves for each quarter of the room.
+func (Measured) Appeal(crowding float64) float64 { return math.Exp2(-4 * min(crowding, 2)) }
 
 // SendTime takes sending to be half of a copy's work. A node that is still receiving
 // has a whole copy's work beside it.

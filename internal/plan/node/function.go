@@ -58,6 +58,7 @@ type Function struct {
 	predecessor string              // one of those, or none; see findPredecessor
 
 	outlook   plan.Outlook
+	unhurried bool          // as in plan.Order
 	routes    *route.Table  // nil at first
 	reachedAt time.Duration // when reachesInstances last held
 

@@ -141,7 +141,7 @@ func (f *Function) paceImages() {
 	if f.main.copy != plan.None && f.main.copy != plan.Whole && !f.main.filling() {
 		status := f.pool.Status()
 		heldBack := takeover.HeldBack(now-f.changedAt, status.Ready)
-		depot.SetUnhurried(f.main.Snapshot, heldBack && status.Serving && !status.Slow && !f.takeover.Urgent(now))
+		depot.SetUnhurried(f.main.Snapshot, f.unhurried || heldBack && status.Serving && !status.Slow && !f.takeover.Urgent(now))
 	}
 	if id, ok := f.takeover.InHand(); ok {
 		depot.SetUnhurried(id, false)

@@ -40,7 +40,7 @@ func (s *survey) orderLoads(joiners []joiner) (others []joiner) {
 		}
 		feed := s.policy.Feed(s.feedFrom(s.wholeHolders(j.surveyed, nil), j.surveyed), s.fn.Publishers)
 		feed.DiskFirst = true
-		mode := s.policy.Mode(plan.ModeFacts{NearParent: true, FreeSlots: true, Serving: j.Serving})
+		mode := s.policy.Mode(plan.ModeFacts{NearParent: true, FreeSlots: true, Serving: j.Serving, Unhurried: s.unhurried(j.surveyed)})
 		if mode.Lazy {
 			feed.Lazy, feed.Eager = feed.Parents()[:1], mode.Eager
 		}

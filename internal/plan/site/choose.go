@@ -71,7 +71,7 @@ func (c *choice) join(ranked []heat.Prediction, why string) {
 	c.free = slices.DeleteFunc(c.free, func(other heat.Prediction) bool { return other.Node == p.Node })
 	c.running += btoi(n.Serving || !c.slow(p) && !p.FromDisk)
 	if !n.Serving {
-		c.placed[n.Name] = placement{c.fn.Snapshot, c.Now, p.Serves}
+		c.placed[n.Name] = placement{c.fn.Snapshot, c.Now, p.Serves, c.canWait() && !slices.Contains(c.plan.Doors, n.Name)}
 		c.supply.Add(p)
 		c.holders++
 	}
@@ -80,8 +80,11 @@ func (c *choice) join(ranked []heat.Prediction, why string) {
 // meet adds the node that saves the most, for as long as one is worth a copy and fewer
 // than atOnce are running.
 func (c *choice) meet(instances float64, why string, atOnce int) {
+	if c.hasBusyNeighbours() && !c.isAskedFor() {
+		instances = min(instances, float64(c.attainable()))
+	}
 	for c.inWave() < c.waveSize() {
-		worthwhile := c.supply.Worthwhile(c.free, instances)
+		worthwhile := c.besideNeighbours(c.supply.Worthwhile(c.free, instances))
 		// A load from a node's own disk goes first, and takes nothing from any parent.
 		if loads := onlyLoads(worthwhile); len(loads) > 0 || c.running >= atOnce {
 			worthwhile = loads
@@ -107,7 +110,7 @@ func (s *survey) required(n *surveyed, running int) string {
 		return "the node runs an older snapshot"
 	case n.Outdated && s.hasTurnToSucceed(n, running):
 		return "the node holds an older snapshot"
-	case mayWait && s.Now > s.forwardsSince+tuning.CopyPaysAfter && s.forwardsAll(n):
+	case mayWait && s.Now > s.forwardsSince+tuning.CopyPaysAfter && s.forwardsAll(n) && !s.disturbs(n):
 		return "the node has long been forwarding enough requests to keep an instance busy"
 	}
 	return ""

@@ -25,7 +25,7 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 		var mode plan.Mode
 		feed.Lazy, mode = s.lazyParents(j.surveyed, holders, feed, links)
 		feed.Eager, feed.Remote, why.Mode = mode.Eager, s.hold.Mode != "", mode.Why
-		timed := len(holders) > 0 && !j.Serving && !j.cached() && s.job.Sources <= s.copyTime
+		timed := len(holders) > 0 && !j.Serving && !j.cached() && s.job.Sources <= s.copyTime && !s.unhurried(j.surveyed)
 		j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed, Timed: timed}
 		s.ordered[j.Name] = &ordered{j.pending, s.Now}
 		s.logPlacement(j.Name, event.ModeFull, feed, why)
@@ -127,7 +127,7 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, feed source.Feed,
 		}
 	}
 	mode := s.policy.Mode(plan.ModeFacts{
-		Asked: s.hold.Mode, Serving: n.Serving,
+		Asked: s.hold.Mode, Serving: n.Serving, Unhurried: s.unhurried(n),
 		NearParent: len(holders) > 0, FreeSlots: (len(near) > 0 || len(holders) == 0) && s.freeSlots(n) > 0,
 	})
 	if !mode.Lazy {

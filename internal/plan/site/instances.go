@@ -31,7 +31,10 @@ func (s *survey) size() {
 			s.own *= s.entry.Once / (s.entry.Once + s.imported.Once)
 		}
 	}
-	need := demand.Staff(max(busy, s.own+s.plan.Overflow))
+	need := demand.Staff(max(busy, s.own+s.plan.Overflow) + s.plan.Reserve)
+	if s.plan.Most > 0 {
+		need = min(need, float64(s.plan.Most))
+	}
 	allowed := s.coresAllow(func(*surveyed) bool { return true })
 	need, s.coresFull = min(need, float64(allowed)), allowed < room && allowed <= s.total((*surveyed).lasting)
 	if !s.sized && s.startsSlowly() { // a new planner cannot tell how lately they were needed
@@ -70,14 +73,14 @@ func (s *survey) assignInstances() {
 	raise := func(total int, limit func(*surveyed) int) {
 		claims := make([]share.Claim, len(nodes))
 		for i, n := range nodes {
-			claims[i] = share.Claim{Floor: n.target, Cap: limit(n)}
+			claims[i] = share.Claim{Floor: n.target, Cap: limit(n), Weight: s.appeal(n)}
 		}
 		for i, count := range share.Divide(total, claims) {
 			nodes[i].target = count
 		}
 	}
 	if s.policy.Automatic() {
-		if s.startsSlowly() {
+		if s.startsSlowly() || s.hasBusyNeighbours() {
 			raise(s.want, (*surveyed).lasting)
 			raise(s.want, func(n *surveyed) int { return min(n.Live, n.limit()) })
 		}

@@ -18,6 +18,7 @@ type placement struct {
 	snapshot  string
 	at        time.Duration
 	predicted time.Duration
+	unhurried bool
 }
 
 // describeJob works out what is the same for a copy to any of the site's nodes.

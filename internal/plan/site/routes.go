@@ -26,7 +26,7 @@ func (s *survey) routes() *route.Table {
 	if slowRequests || s.startTime >= pool.SlowStart {
 		t.NextInstance = s.nextInstance()
 	}
-	t.SlowRequests = slowRequests
+	t.SlowRequests = s.service > pool.SlowRequest || slices.ContainsFunc(s.members, (*surveyed).heldBySlowRequests)
 	full := s.plan.Outlook.FleetReady >= s.plan.Outlook.FleetHeld
 	for _, other := range t.Sites {
 		unused := max(0, other.Unused-keptForOthers*len(other.Nodes)*btoi(full))
@@ -39,19 +39,35 @@ func (s *survey) routes() *route.Table {
 			continue
 		}
 		own := n.Entry.Once * s.service.Seconds()
-		capacity := tuning.Utilization * float64(n.Capacity) * n.worth()
+		capacity := tuning.Utilization * float64(n.Capacity) * n.worth() * s.fn.Derating()
 		excess -= capacity
 		spare += max(0, capacity-own)
 		if instances := max(n.Ready, min(n.target, n.Capacity), btoi(running == 0)); instances > 0 {
 			carries := tuning.Utilization * n.worth() * float64(instances)
-			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: max(carries/10, carries-own), Free: n.Free * btoi(slowRequests)})
+			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: max(carries/10, carries-own), Free: n.Free * btoi(t.SlowRequests)})
 		}
+	}
+	if len(s.fn.Calls) > 0 { // sites that are all near their limit would swap requests, which have little time to spare
+		excess = min(excess, plannedExport(t.Sites))
 	}
 	if len(t.Peers) > 0 {
 		t.Export = max(0, excess) / (max(0, excess) + spare + 1e-9)
 	}
 	t.Expecting = t.Expecting || len(t.Peers)+len(t.Sites) == 0
 	return t
+}
+
+// plannedExport is the load that the lead has found room for.
+func plannedExport(sites []route.Site) (load float64) {
+	for _, site := range sites {
+		load += site.Weight
+	}
+	return load
+}
+
+// heldBySlowRequests is false where those are only the tail of many open ones, whose replies keep coming.
+func (n *surveyed) heldBySlowRequests() bool {
+	return n.Claimed > 0 && 3*n.Claimed >= min(n.Open, float64(n.Ready))
 }
 
 // nextInstance is how soon the site can have one more instance, or 0 if quota, room or cores allow none.

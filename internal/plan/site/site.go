@@ -95,7 +95,9 @@ type step struct {
 	events  []event.Event
 	changed []string
 
-	byPriority []*survey // the highest first
+	byPriority    []*survey // the highest first
+	busyFunctions []*survey
+	crowds        []crowd // for each node
 }
 
 func (p *step) log(e event.Event) { p.events = append(p.events, e) }
@@ -110,6 +112,7 @@ func (p *Planner) Step(in Input) Output {
 	followCallers(surveys)
 	st.byPriority = slices.SortedStableFunc(slices.Values(surveys), func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
 	st.divideRoom(st.byPriority)
+	st.weighCrowds(surveys)
 	for _, s := range st.byPriority {
 		s.decide(out.Orders)
 	}

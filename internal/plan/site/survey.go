@@ -69,6 +69,8 @@ type survey struct {
 	pins    map[string]int
 	members []*surveyed // the nodes that know the function
 
+	neighboursShare float64 // of the site's room, that other busy functions want
+
 	entry, imported demand.Trend
 	awaited         demand.Trend // see plan.SiteSummary
 	service         time.Duration
@@ -98,6 +100,7 @@ type surveyed struct {
 	room    int     // for this function
 	speed   float64 // of its instances, as a share of the site's mean
 	late    bool    // its image will come well after the site has enough others
+	expects float64 // see weighCrowds
 	target  int
 	keep    *int
 	follow  *plan.Fetch // a feed that has just changed
@@ -234,6 +237,7 @@ func (s *survey) measure() {
 // decide adds the function's order to those of each live node.
 func (s *survey) decide(orders [][]plan.Order) {
 	s.spreadImage()
+	s.limitStarts()
 	s.assignInstances()
 	s.assignKeeps()
 	s.moveRights()
@@ -248,13 +252,15 @@ func (s *survey) decide(orders [][]plan.Order) {
 		orders[n.index] = append(orders[n.index], plan.Order{
 			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
 			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(), Allotment: n.allotment,
+			Unhurried: s.unhurried(n),
 		})
 	}
 }
 
 func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
-		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Awaited: s.awaited, Own: s.own, Want: s.want, Lookahead: s.lookahead,
+		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Awaited: s.awaited, Own: s.own, Claimed: s.claimed,
+		Want: s.want, Lookahead: s.lookahead,
 		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
@@ -272,6 +278,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
 		sum.Leaving += n.Leaving
+		sum.CoveredNow += s.counted(n) * btoi(n.fast())
 		sum.Contested += max(0, n.room-max(n.vacant, n.allotment.Room))
 		sum.Starting += n.starting()
 		sum.Departing += max(0, min(n.Live, n.Rights)-n.room)

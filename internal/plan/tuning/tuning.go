@@ -54,6 +54,12 @@ const (
 	// SharedCopyCPU is the core-seconds that are set aside for each byte of a copy whose ends
 	// share a machine. The copy takes about half, and leaves the rest to requests.
 	SharedCopyCPU = 6e-9
+	// A site is crowded, for one function, once the others want CrowdedShare of its room.
+	CrowdedShare = 0.125
+	// CrowdedStartCores is the share of a node's cores that one function's restores may then take.
+	CrowdedStartCores = 0.25
+	// CrowdedCopyGain is the instance-seconds that a copy must gain for each core-second that it takes from other busy functions.
+	CrowdedCopyGain = 2
 	// WaveLasts is how many times its usual time a copy on shared cores may hold up others.
 	WaveLasts = 3
 	// Jitter is the share by which predicted times are shaken before they are compared,
@@ -98,7 +104,7 @@ const (
 	// one is gone before the other is whole, and the next surge would stop the exchange halfway.
 	CacheCalm = time.Minute
 	// A node with SpareCPU of its cores idle, and a link of SpareLink bytes a second, does not notice a standby copy.
-	SpareCPU, SpareLink = 0.6, 4e8
+	SpareCPU, SpareLink = 0.6, 3e8
 	// StandbyChildren is the most standby copies that a node or a site sends at once.
 	StandbyChildren = 2
 	// StandbyStripes keep a long link full, where one connection's window would not.
@@ -144,6 +150,8 @@ const (
 const (
 	// Utilization is how busy a site's instances may be before it spills.
 	Utilization = 0.88
+	// CallerCapacity is the part of that which holds for a function that calls others. One hop costs less than a queue at each of them.
+	CallerCapacity = 0.85
 	// StandbySites is how many serving sites each site keeps connections to, in case its
 	// own nodes cannot cope before the next plan.
 	StandbySites = 3
@@ -166,6 +174,8 @@ const (
 	// RecallShare is the most of a site's rights that one round takes from running
 	// instances. They serve nobody until the ledger has moved them.
 	RecallShare = 0.125
+	// SurvivorsFill is how busy a chain of calls should leave the rights outside any one site, if those had to carry all of it.
+	SurvivorsFill = 0.6
 	// OwnMargin keeps noise in two sites' demand from passing rights to and fro.
 	OwnMargin = 0.05
 	// When the quota is spent, a node whose requests take SluggishBy times the
