@@ -264,7 +264,8 @@ func (dr *drainer) recipients(ctx context.Context) []string {
 			images := api.ImagesInService(ctx, dr.peers, names)
 			recipients := slices.SortedFunc(maps.Keys(images), func(a, b string) int { return images[b] - images[a] })
 			if len(recipients) > 0 {
-				equipped := slices.DeleteFunc(slices.Clone(recipients), func(name string) bool { return images[name] < images[recipients[0]] })
+				hasFewer := func(name string) bool { return images[name] < images[recipients[0]] }
+				equipped := slices.DeleteFunc(slices.Clone(recipients), hasFewer)
 				return equipped[:min(len(equipped), rules.Recipients)]
 			}
 		}

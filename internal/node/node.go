@@ -1,9 +1,8 @@
-// Package node joins the parts of one forktree server. It decides nothing: one
-// loop shows package plan what the parts see, and passes its orders back.
+// Package node joins the parts of one forktree server. Its loop shows them to package plan/node, which makes the decisions.
 //
-// Run builds the parts, and serve opens their ports. The loop (loop.go) follows the
-// catalog (function.go), reports and obeys (planning.go), and tells each function's
-// pool what it may fork from (images.go). No request passes through it.
+// Run builds the parts, and serve opens their ports. The loop (loop.go) follows the catalog (function.go), and the
+// rules reach the machine, the depot and the pools through machineport.go, depotport.go and poolport.go.
+// No request passes through it.
 package node
 
 import (

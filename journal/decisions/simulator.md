@@ -5,9 +5,9 @@ modelled fleet and writes the same report. All figures are from one 32-core VM, 
 
 ## What is real and what is modelled
 
-Every decision is the product's code: a `plan.Agent` on each node, `route.Router`, `pool.Sizer`, `quota.Purse` and
+Every decision is the product's code: the agent, [the node's and the pool's rules](node-rules.md), `route.Router` and
 `source.Machine`. What carries decisions out uses goroutines, sockets and clocks, so `internal/lab/sim` has a model of
-each part, in a file that names the package it mirrors. **A change to the logic of `node`, `dispatch`, `gateway`, `mesh`,
+each part, in a file that names the package it mirrors. **A change to the logic of a drain, `mesh`,
 `depot` or `link` must be repeated there.** Nothing enforces that but the comparison below.
 
 - **Requests** are simulated one by one, since queues, spill and refusals are where sales are lost.
@@ -17,10 +17,11 @@ each part, in a file that names the package it mirrors. **A change to the logic 
 - **The ledger** commits while its leader has a quorum, and takes 1.5 s to replace a leader.
 
 Left out: packet loss, disks' speed and damage short of losing a copy, etcd's own recovery, rebirth, the popularity of
-keys, splits of traffic, and the bytes of a publish, which is only a delay. So "published twice" is not checked here.
+keys, streams, and the bytes of a publish, which is only a delay. So "published twice" is not checked here.
 
 `onsale-800` (7.7 million requests) takes 22 s, and `onsale-4000` (38.5 million) took 3 min 53 s, on one core. The
 profile is flat and looks like cache misses. Reusing finished requests took the first from 26 s.
+[A large shop](simulated-shop.md) needed more, and brought a charge for planning.
 
 ## Costs
 

@@ -42,7 +42,8 @@ func (s *coldShop) ready() (total int) {
 }
 
 func (s *coldShop) running() *node {
-	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.running() && m.node.deployments[0].core.Ready() > 0 })].node
+	runs := func(m *machine) bool { return m.running() && m.node.deployments[0].core.Ready() > 0 }
+	return s.machines[slices.IndexFunc(s.machines, runs)].node
 }
 
 func forColdShops(t *testing.T, test func(*testing.T, *coldShop, int)) {

@@ -54,7 +54,8 @@ type lane struct {
 func (d *deployment) fork(source *instances.Source) {
 	d.forks++
 	s := d.snapshotOf[source.Snapshot]
-	in := &instance{pool: d, id: fmt.Sprint(d.name, "-", d.forks), mode: source.Handle.(string), snapshot: s, image: d.image(s), started: d.now}
+	in := &instance{pool: d, id: fmt.Sprint(d.name, "-", d.forks), snapshot: s, image: d.image(s), started: d.now}
+	in.mode = source.Handle.(string)
 	if in.mode == "" || d.core.ForksLocally(source) {
 		in.mode = event.ModeLocal
 	}

@@ -70,8 +70,9 @@ type node struct {
 func (w *world) start(m *machine, unconfirmed bool) *node {
 	m.lives++
 	n := &node{
-		world: w, machine: m, clock: m.site.clock, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
-		loop: loop{timerAt: never}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode},
+		world: w, machine: m, clock: m.site.clock, life: m.lives, born: w.now,
+		random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
+		loop:   loop{timerAt: never}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode},
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
 	if m.node, n.unconfirmed = n, unconfirmed; unconfirmed {

@@ -166,7 +166,8 @@ func (w *world) describePlanning() string {
 		shares = append(shares, 100*float64(m.planningTime)/float64(w.Scenario.Score.To-w.Scenario.Score.From))
 	}
 	slices.Sort(shares)
-	return fmt.Sprintf("planning took %.1f%% of a core on the median node, and %.0f%% on the busiest", shares[len(shares)/2], slices.Max(shares))
+	return fmt.Sprintf("planning took %.1f%% of a core on the median node, and %.0f%% on the busiest",
+		shares[len(shares)/2], slices.Max(shares))
 }
 
 func (w *world) publishes(f *function) map[int]report.PublishObservation {

@@ -187,7 +187,8 @@ func (w *world) describe() (fleet fault.Fleet) {
 	}
 	for _, m := range w.machines {
 		seen := fault.Node{
-			Name: m.name, Site: m.site.name, Down: !m.running() || m.node.phase > rules.InService, BytesSent: int64(m.sentBytes), LeadsEtcd: m == w.ledger.leader,
+			Name: m.name, Site: m.site.name, Down: !m.running() || m.node.phase > rules.InService,
+			BytesSent: int64(m.sentBytes), LeadsEtcd: m == w.ledger.leader,
 			Votes:  slices.Contains(w.ledger.voters, m),
 			CutOff: slices.ContainsFunc(w.partitions, func(p *partition) bool { return p.inside[m] }),
 		}

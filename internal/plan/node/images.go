@@ -66,7 +66,8 @@ func (h *holding) parents() []string {
 	return h.copies.Parents
 }
 
-// source describes the image in memory, or returns nil if the node cannot run it. lazily says that clones were to start before it was whole.
+// source describes the image in memory, or returns nil if the node cannot run it.
+// lazily says that clones were to start before it was whole.
 func (h *holding) source(lazily bool) *Source {
 	if !h.fit.Fits() {
 		return nil

@@ -48,7 +48,8 @@ func (f *Function) syncLazy() {
 	if next.InTime && !f.lazy.announced {
 		f.lazy.announced = true
 		a := copies.Arrival
-		f.log(event.WorkingSet, fmt.Sprintf("with %d of %d chunks here, %d in the set, and a fault taking %v, a request would wait %v for pages",
+		f.log(event.WorkingSet, fmt.Sprintf(
+			"with %d of %d chunks here, %d in the set, and a fault taking %v, a request would wait %v for pages",
 			a.Chunks-a.Missing, a.Chunks, a.SetChunks, a.Fault.Round(time.Millisecond/10), next.Stall.Round(time.Millisecond/10)))
 	}
 }
