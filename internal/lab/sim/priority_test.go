@@ -23,7 +23,12 @@ func TestCheckoutLosesNothingToBrowsingThatHasFilledTheFleet(t *testing.T) {
 	} {
 		o := options(t, "two-tenants-16", policy.Default)
 		change(&o)
+		var events strings.Builder
+		o.Events = &events
 		r := run(t, o)
+		if ended, room := strings.Count(events.String(), allot.GaveWay), 16*o.Scenario.Fleet.InstancesPerNode; ended > room+room/4 {
+			t.Errorf("%s, %d instances made way in a fleet with room for %d", name, ended, room)
+		}
 		if checkout, browse := r.Functions["checkout"], r.Functions["browse"]; checkout.LostPct > 0.1 || browse.LostPct > 65 {
 			t.Errorf("%s, the checkout loses %.2f%%, and browsing %.0f%%", name, checkout.LostPct, browse.LostPct)
 		}

@@ -54,8 +54,8 @@ type Free struct {
 	Bytes int64
 }
 
-// fits is how many more instances a place could have.
-func (f Free) fits(p *Place) int {
+// Fits is how many more instances a place could have.
+func (f Free) Fits(p *Place) int {
 	bytes := f.Bytes
 	if p.Allotted == 0 {
 		bytes -= p.ImageBytes
@@ -150,7 +150,7 @@ func (s *Site) grow(c *Claim) bool {
 	// Instances run on until the image and the rights have come to their node, unless those cannot come for want of memory.
 	for node, free := range s.Free {
 		free.Room = 1
-		if _, ok := s.victims(b, node); ok && free.fits(&c.Places[node]) > 0 {
+		if _, ok := s.victims(b, node); ok && free.Fits(&c.Places[node]) > 0 {
 			return false
 		}
 	}
@@ -161,7 +161,7 @@ func (s *Site) grow(c *Claim) bool {
 func (s *Site) takeFree(c *Claim, qualifies func(node int) bool) bool {
 	best := -1
 	for node, free := range s.Free {
-		if !qualifies(node) || free.fits(&c.Places[node]) == 0 {
+		if !qualifies(node) || free.Fits(&c.Places[node]) == 0 {
 			continue
 		}
 		if best < 0 || cmp.Or(c.Places[node].Allotted-c.Places[best].Allotted, s.Free[best].Room-free.Room) < 0 {
@@ -266,7 +266,7 @@ func (s *Site) victims(b bid, node int) (victims []victim, ok bool) {
 	if place.Allotted >= place.Most {
 		return nil, false
 	}
-	for free := s.Free[node]; free.fits(place) == 0; {
+	for free := s.Free[node]; free.Fits(place) == 0; {
 		next := s.nextVictim(b, node, victims)
 		if next.Claim == nil {
 			return nil, false

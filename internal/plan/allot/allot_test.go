@@ -131,7 +131,7 @@ func randomSite(random *rand.Rand, nodes, functions, room int) (free []Free, cla
 	for node := range nodes {
 		left := Free{Room: room, Bytes: int64(room) * 120}
 		for range room {
-			if p := &claims[random.IntN(functions)].Places[node]; left.fits(p) > 0 {
+			if p := &claims[random.IntN(functions)].Places[node]; left.Fits(p) > 0 {
 				left = Free{left.Room - 1, left.Bytes + p.bytes(p.Allotted) - p.bytes(p.Allotted+1)}
 				p.Allotted, p.Lasting = p.Allotted+1, p.Lasting+1
 			}

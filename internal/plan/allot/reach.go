@@ -19,7 +19,7 @@ func (s *Site) Reach(c *Claim, instances int) (onEach []int, total int) {
 func (s *Site) reach(c *Claim, goal int, onEach []int) (total int) {
 	for node, free := range s.Free {
 		p := &c.Places[node]
-		onEach[node] = min(p.Allotted, p.Most) + free.fits(p)
+		onEach[node] = min(p.Allotted, p.Most) + free.Fits(p)
 		total += onEach[node]
 	}
 	if total >= goal {
@@ -44,10 +44,10 @@ func (s *Site) reachOn(b bid, node, goal int, taken map[*Claim]int) int {
 	for _, other := range s.holders[node] {
 		p := &other.Places[node]
 		inSite, onNode := b.leaves(other, node)
-		for left := p.Allotted; left > onNode && other.total-taken[other] > inSite && place.Allotted+free.fits(place) < goal; left-- {
+		for left := p.Allotted; left > onNode && other.total-taken[other] > inSite && place.Allotted+free.Fits(place) < goal; left-- {
 			free.Room, free.Bytes = free.Room+1, free.Bytes+p.bytes(left)-p.bytes(left-1)
 			taken[other]++
 		}
 	}
-	return min(goal, place.Allotted+free.fits(place))
+	return min(goal, place.Allotted+free.Fits(place))
 }

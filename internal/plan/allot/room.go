@@ -3,7 +3,8 @@ package allot
 // An Allotment is a planner's word on one function's part of a node. With the zero value, the function takes what is free.
 type Allotment struct {
 	Room   int  `cbor:",omitempty"` // is kept from other functions as it falls free
-	Capped bool `cbor:",omitempty"` // instances beyond Room are to end
+	Capped bool `cbor:",omitempty"` // instances beyond Room and Extra are to end
+	Extra  int  `cbor:",omitempty"`
 	// MayTake says that others would be made to leave it room, so that its image is worth having on a full node.
 	MayTake bool `cbor:",omitempty"`
 }
@@ -11,7 +12,7 @@ type Allotment struct {
 // Limit lowers a number of instances to what the allotment permits.
 func (a Allotment) Limit(instances int) int {
 	if a.Capped {
-		return min(instances, a.Room)
+		return min(instances, a.Room+a.Extra)
 	}
 	return instances
 }

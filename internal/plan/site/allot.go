@@ -232,8 +232,12 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 	}
 	for _, n := range s.members {
 		place, left := s.claim.Places[n.index], site.Free[n.index]
-		memoryAwaited := awaited[n.index] && s.claim.Want > s.claim.Min && left.Bytes < int64(left.Room)*n.InstanceBytes
-		n.allotment = allot.Allotment{Capped: place.Allotted < n.Live || memoryAwaited, MayTake: reach[n.index] > 0 && n.vacant == 0}
+		n.allotment = allot.Allotment{Capped: place.Allotted < n.Live, MayTake: reach[n.index] > 0 && n.vacant == 0}
+		// A node keeps room for whoever is allotted it, but not memory.
+		lacksMemory := left.Fits(&place) < min(left.Room, place.Most-place.Allotted)
+		if lacksMemory && awaited[n.index] && s.claim.Want > s.claim.Min && !n.allotment.Capped {
+			n.allotment.Capped, n.allotment.Extra = true, left.Fits(&place)
+		}
 		if s.claim.Want > 0 || n.allotment.Capped {
 			n.allotment.Room = place.Allotted
 		}
