@@ -46,7 +46,7 @@ func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) []joiner {
 	forecast, few := float64(s.prepare-s.pinnedTotal()), forecastCopies(len(s.members))
 	c.meet(float64(present-s.pinnedTotal()), "demand, or a scale request, calls for more", len(s.members))
 	c.meet(forecast, "the forecast, or a schedule, calls for more", few)
-	if s.policy.Automatic() && !s.outranked((*survey).awaitsCopy) {
+	if s.policy.Automatic() {
 		c.free = slices.DeleteFunc(c.free, s.slow)
 		instances, why := s.withSpare(forecast)
 		c.meet(instances, why, few)

@@ -90,25 +90,10 @@ func (p *step) coresUsed(surveys []*survey) []float64 {
 	return used
 }
 
-// outranked reports whether some function of a higher priority is as described. Those have been planned already.
-func (s *survey) outranked(by func(*survey) bool) bool {
-	for _, other := range s.byPriority {
-		if other.fn.Priority <= s.fn.Priority {
-			break
-		}
-		if by(other) {
-			return true
-		}
-	}
-	return false
-}
-
-// awaitsCopy says that the function's image is on its way to a node that cannot serve without it.
-func (s *survey) awaitsCopy() bool { return s.inWave() > 0 }
-
-// freeSlots leaves some of a node's link slots to higher priorities. Without one the function still forks in full.
+// freeSlots leaves some of a node's link slots to higher priorities that have demand. Without one the function still forks in full.
 func (s *survey) freeSlots(n *surveyed) int {
-	if s.outranked(func(other *survey) bool { return other.prepare > 0 }) {
+	outranks := func(other *survey) bool { return other.fn.Priority > s.fn.Priority && other.prepare > 0 }
+	if slices.ContainsFunc(s.byPriority, outranks) {
 		return n.Heat.FreeSlots - int(tuning.KeptSlots*float64(n.Heat.Slots))
 	}
 	return n.Heat.FreeSlots
