@@ -120,7 +120,7 @@ func BenchmarkIdleStreams(b *testing.B) {
 		{name: "hop-TLS-h2-apart", host: inHTTP1, door: func(s *shop) door { return s.secure }, h2: true, apart: true},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			s := openShop(b, 6)
+			s := openShop(b, 4)
 			d := c.door(s)
 			if d.tls {
 				s.entry = s.Nodes[2]
