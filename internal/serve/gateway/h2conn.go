@@ -46,10 +46,9 @@ type h2Conn struct {
 	place                   *openStream // while it has streams, the connection counts in their room
 }
 
-// serveHTTP2 returns when the connection has ended. The preface is still in its reader.
-func (c *client) serveHTTP2(in *bufio.Reader) {
-	ahead, _ := in.Peek(in.Buffered()) // the reader itself goes back to a pool, perhaps before net/http's last read
-	h := &h2Conn{Conn: c.conn, client: c, in: bufio.NewReaderSize(io.MultiReader(bytes.NewReader(bytes.Clone(ahead)), c.conn), 1<<10)}
+// serveHTTP2 returns when the connection has ended.
+func (c *client) serveHTTP2() {
+	h := &h2Conn{Conn: c.conn, client: c, in: bufio.NewReaderSize(io.MultiReader(bytes.NewReader(c.preface), c.conn), 1<<10)}
 	h.out.to = c.conn
 	h.closed, h.close = context.WithCancel(context.Background())
 	h.server = http.Server{

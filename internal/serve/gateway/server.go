@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -147,6 +148,7 @@ type client struct {
 	server  *Server
 	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
 	used    bool           // it has carried a request in HTTP/1
+	preface []byte         // if it has turned out to speak HTTP/2, all that was read until then
 
 	mu   sync.Mutex // guards these, and the deadline that goes with idle
 	idle bool
@@ -209,7 +211,9 @@ func (c *client) serve() {
 	}
 	for uses := 0; c.await(uses); uses++ {
 		if open, answered := c.serveArrived(); !open {
-			if answered && !c.account.wasShed() {
+			if c.preface != nil {
+				c.serveHTTP2()
+			} else if answered && !c.account.wasShed() {
 				c.linger()
 			}
 			return
@@ -264,7 +268,8 @@ func (c *client) serveArrived() (open, answered bool) {
 	for ; ; x.trim() {
 		err := x.readHeader()
 		if err == errHTTP2 && !c.used {
-			c.serveHTTP2(x.in)
+			arrived, _ := x.in.Peek(x.in.Buffered())
+			c.preface = bytes.Clone(arrived)
 			return false, false
 		}
 		c.used = true
