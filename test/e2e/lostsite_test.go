@@ -19,7 +19,7 @@ func TestStatusAndScheduleGiveTheQuotaThatSurvivesASite(t *testing.T) {
 		for _, want := range []string{
 			"a peak of 8 survives the loss of site s0 (one of 12 would need a quota of 18)\n",
 			"; room for 6 if all functions rise together\n",
-			"would need a quota of 18); room for 4 if all functions rise together\n",
+			"would need a quota of 18); without that site, room for 4 if all functions rise together\n",
 		} {
 			if !strings.Contains(said, want) {
 				return fmt.Errorf("status lacks %q:\n%s", want, said)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/plan/chain"
 )
 
 // A census is the fleet at one moment, as far as it answered.
@@ -21,6 +22,7 @@ type census struct {
 	holders     map[string][]string // by snapshot, the nodes that store it or are still reading it
 	claims      map[time.Time]*claims
 	yields      map[yieldKey]yield
+	lent        map[string]int // the priorities that callers give to functions
 }
 
 // newCensus takes the one function that the nodes were asked about, or "" for all.
@@ -34,6 +36,13 @@ func newCensus(view *catalog.View, status *apiv1.StatusResponse, now time.Time, 
 	} else if function == "" {
 		c.names = slices.Sorted(maps.Keys(view.Functions))
 	}
+	graph := chain.Graph{}
+	for name, fn := range view.Functions {
+		if len(fn.Spec.Calls) > 0 {
+			graph[name] = fn.Spec.Calls
+		}
+	}
+	c.lent = graph.Priorities(func(name string) int { return view.Functions[name].Spec.Priority })
 	for _, node := range status.Nodes {
 		for _, instance := range node.Instances {
 			c.live[instance.Function]++
@@ -54,6 +63,13 @@ func newCensus(view *catalog.View, status *apiv1.StatusResponse, now time.Time, 
 		}
 	}
 	return c
+}
+
+func (c census) priority(fn catalog.Function) int {
+	if priority, lent := c.lent[fn.Spec.Name]; lent {
+		return priority
+	}
+	return fn.Spec.Priority
 }
 
 // claims are the room that functions have, or will need for their minimums.
@@ -91,7 +107,7 @@ type yieldKey struct {
 
 // yieldedTo leaves each function its minimum, and one instance at least.
 func (c census) yieldedTo(fn catalog.Function, at time.Time) yield {
-	key := yieldKey{fn.Spec.Priority, at}
+	key := yieldKey{c.priority(fn), at}
 	if y, known := c.yields[key]; known {
 		return y
 	}
@@ -99,7 +115,7 @@ func (c census) yieldedTo(fn catalog.Function, at time.Time) yield {
 	for _, node := range c.status.Nodes {
 		for _, instance := range node.Instances {
 			other := c.view.Functions[instance.Function]
-			if other.Spec.Priority >= key.priority || kept[instance.Function] < max(1, minimum(other, at)) {
+			if c.priority(other) >= key.priority || kept[instance.Function] < max(1, minimum(other, at)) {
 				kept[instance.Function]++
 				continue
 			}

@@ -58,7 +58,7 @@ func (c census) addTogether(list []*apiv1.Readiness) {
 	claims := make([]readiness.Claim, len(list))
 	for i, r := range list {
 		fn := c.view.Functions[r.Function]
-		claims[i] = readiness.Claim{Priority: fn.Spec.Priority, Min: minimum(fn, c.now), Most: int(r.Most)}
+		claims[i] = readiness.Claim{Priority: c.priority(fn), Min: minimum(fn, c.now), Most: int(r.Most)}
 	}
 	together := readiness.Together(room, claims)
 	for i, r := range list {
@@ -70,7 +70,7 @@ func (c census) addTogether(list []*apiv1.Readiness) {
 		r.Text += readiness.IfAllRise(together[i], int(r.Most))
 		if lost := r.LostSite; lost != nil {
 			lost.Together = int32(surviving[i])
-			lost.Text += readiness.IfAllRise(surviving[i], int(lost.Surviving))
+			lost.Text += readiness.IfAllSurvive(surviving[i], int(lost.Surviving))
 		}
 	}
 }

@@ -77,3 +77,8 @@ func IfAllRise(together, alone int) string {
 	}
 	return fmt.Sprintf("; room for %d if all functions rise together", together)
 }
+
+// IfAllSurvive is IfAllRise for the words of a Loss.
+func IfAllSurvive(together, alone int) string {
+	return strings.Replace(IfAllRise(together, alone), "room for", "without that site, room for", 1)
+}

@@ -4,8 +4,9 @@ import "slices"
 
 // A Declared is what a function's manifest and schedule say of its importance.
 type Declared struct {
-	Priority, Quota, Scheduled int
-	Calls                      []string
+	Priority         int // with what its callers lend it
+	Quota, Scheduled int
+	Calls            []string
 }
 
 // A Weight is how much a function's image matters. A caller cannot answer without the functions
@@ -23,13 +24,13 @@ func Weigh(functions map[string]Declared) map[string]Weight {
 	raise = func(name string, to Declared) {
 		own, deployed := functions[name]
 		before, seen := raised[name]
-		if !deployed || seen && before.Priority >= to.Priority && before.Quota >= to.Quota && before.Scheduled >= to.Scheduled {
+		if !deployed || seen && before.Quota >= to.Quota && before.Scheduled >= to.Scheduled {
 			return
 		}
 		if seen {
 			own = before
 		}
-		own.Priority, own.Quota, own.Scheduled = max(own.Priority, to.Priority), max(own.Quota, to.Quota), max(own.Scheduled, to.Scheduled)
+		own.Quota, own.Scheduled = max(own.Quota, to.Quota), max(own.Scheduled, to.Scheduled)
 		raised[name] = own
 		for _, callee := range own.Calls {
 			raise(callee, own)

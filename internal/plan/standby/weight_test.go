@@ -9,8 +9,8 @@ import (
 func TestACalledFunctionWeighsAsMuchAsItsCallers(t *testing.T) {
 	got := Weigh(map[string]Declared{
 		"checkout": {Priority: 1000, Quota: 20, Scheduled: 12, Calls: []string{"pricing", "undeployed"}},
-		"pricing":  {Quota: 30, Calls: []string{"rates"}},
-		"rates":    {Priority: -9, Quota: 2, Calls: []string{"pricing"}},
+		"pricing":  {Priority: 1000, Quota: 30, Calls: []string{"rates"}},
+		"rates":    {Priority: 1000, Quota: 2, Calls: []string{"pricing"}},
 		"queue":    {Priority: 1, Quota: 5},
 		"browse":   {Quota: 80},
 	})
