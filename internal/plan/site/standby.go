@@ -151,11 +151,20 @@ func (s *survey) mayTake(n *surveyed, t tier) bool {
 // standbySites describes each tier of the site. Each sees what is done to the other's Holds.
 func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
 	sites[disk].Disk, sites[disk].Settled = true, p.Now < p.surgedAt+tuning.CacheCalm
-	for _, n := range p.Nodes {
+	// A node whose memory ends before its standby limit would evict one image for each that it was sent, without end.
+	inUse := make([]int64, len(p.Nodes)) // images that count against the limit, but not as free memory
+	for _, s := range surveys {
+		for _, n := range s.members {
+			if n.Live > 0 && (n.Standby == standby.Idle || n.Standby == standby.Pressing) {
+				inUse[n.index] += s.fn.ImageBytes
+			}
+		}
+	}
+	for i, n := range p.Nodes {
 		inMemory := slices.Repeat([]standby.Holding{standby.Declines}, len(surveys))
 		onDisk := slices.Clone(inMemory)
 		for t, node := range [tiers]standby.Node{
-			memory: {Limit: n.Report.StandbyBytes, Room: n.Heat.Room, Holds: inMemory, Other: onDisk},
+			memory: {Limit: min(n.Report.StandbyBytes, n.Heat.FreeMemory+inUse[i]), Room: n.Heat.Room, Holds: inMemory, Other: onDisk},
 			disk:   {Limit: n.Report.CacheBytes, Room: n.Heat.Room, Holds: onDisk, Other: inMemory},
 		} {
 			sites[t].Nodes = append(sites[t].Nodes, node)
