@@ -32,17 +32,24 @@ func (c *census) limitExposure(accounts []quota.Account) {
 // planMost keeps a site from drawing rights that the others would need after its loss. In a chain of
 // calls, a slow moment anywhere below reads as more demand, and the instances that it brought would stay.
 func (c *census) planMost() {
-	nodes, busy := c.nodes(), 0.0
-	for _, s := range c.counted {
-		busy += s.busy(2*tuning.RebalanceEvery, c.calmService)
+	if !c.chained {
+		return
 	}
-	expendable := c.outlook.FleetHeld - int(math.Ceil(busy/tuning.SurvivorsFill))
+	var now, soon float64
 	for _, s := range c.counted {
-		if c.chained && s.Entry.Active() && s.Successors+s.Departing == 0 {
-			own := tuning.CallerCapacity*s.Entry.Once*c.calmService.Seconds() + max(s.plan.Inflow, s.plan.Overflow)
-			share := quota.SiteShare(c.outlook.FleetHeld, c.nodesOf(s), nodes)
-			s.plan.Most = max(share, expendable, int(math.Ceil(own)), s.plan.Outlook.Floor, s.staged)
+		now, soon = now+s.Entry.Once*c.calmService.Seconds(), soon+s.busy(2*tuning.RebalanceEvery, c.calmService)
+	}
+	nodes, rights := c.nodes(), c.outlook.FleetHeld
+	expendable := rights - int(math.Ceil(soon/tuning.SurvivorsFill))
+	for _, s := range c.counted {
+		if !s.Entry.Active() || s.Successors+s.Departing > 0 {
+			continue
 		}
+		share, carried := quota.SiteShare(rights, c.nodesOf(s), nodes), max(s.plan.Inflow, s.plan.Overflow)
+		if float64(rights-share) < now { // the others could not take over in any case, so hops would buy nothing
+			carried += s.Entry.Once * c.calmService.Seconds()
+		}
+		s.plan.Most = max(share, expendable, int(math.Ceil(carried)), s.plan.Outlook.Floor, s.staged)
 	}
 }
 
