@@ -54,7 +54,11 @@ func canonical(host, port string) (hostport string, ok bool) {
 			return "", false
 		}
 	}
-	return net.JoinHostPort(strings.ToLower(host), strconv.FormatUint(number, 10)), true
+	host = strings.ToLower(host)
+	if strings.HasSuffix(host, abi.CallSuffix+".") {
+		host = strings.TrimSuffix(host, ".")
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(number, 10)), true
 }
 
 // Lists reports whether hosts, spelt as in allow_hosts, hold a "host:port". One
