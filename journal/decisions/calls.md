@@ -45,4 +45,5 @@ A call is hung up on only if its request really timed out, so one that the handl
 - A start's calls wait up to 30 s. With the callee's own deadline, one 429 would fail a deploy, or a clone in the middle of the spike.
 - The gateway answered a call's `/healthz` itself, so a caller that checked its callee always heard "ok".
 - A node with no successor stopped all its pools at once, which left a caller's last work no callee.
+- A server that relayed streams hung at its 257th, on the bound of connections to one host. That bound now grows with the open requests, and the log says when it is met.
 - Calls count against their buyer's share. As one client, all calls would be the heaviest, and the first to be refused. This was reasoned, and not run with bots.

@@ -16,6 +16,16 @@ All figures are the checkout's loss in per cent, **simulated**, as the mean over
 
 Those seeds had no part in the design. Fan-out raised the callees' cost ratio from 2.92 to 2.99.
 
+Sites then began to keep a reserve for chained functions, and two errors of the simulator were mended. **With images at hand, fan-out now gains nothing.**
+It still does where they must be copied.
+
+| Seeds from 401, also new | As built | No fan-out |
+|---|---|---|
+| `shop-16 --standby on`, 18 seeds | 0.001 (0.01) | 0 |
+| `shop-faults-16 --standby on`, 18 | 0.45 (0.61) | 0.46 (0.60) |
+| `shop-16 --standby evicted`, 24 | 1.0 (6.0) | 1.9 (10.8) |
+| `shop-16 --policy cold`, 6 | 28 (32) | 31 (38) |
+
 ## Who is told of the calls that are awaited
 
 | Seeds 101-112 | `shop-faults-16 --standby on` | `shop-16 --standby evicted` |

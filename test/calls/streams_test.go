@@ -81,7 +81,10 @@ func TestCallsMayBeStreamsAndGRPC(t *testing.T) {
 		t.Errorf("a download ended after %d bytes: %v", size, err)
 	}
 
-	events := open("GET", "/events", nil, nil)
+	var events io.Reader
+	for range 300 { // more than the connections that an instance with no streams may have
+		events = open("GET", "/events", nil, nil)
+	}
 	open("GET", "/announce?news=doors", nil, nil)
 	expectLine("an event", events, "data: doors")
 

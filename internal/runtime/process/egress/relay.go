@@ -169,8 +169,7 @@ func (s *Session) sayOnce(text string) {
 }
 
 func (s *Session) dialAll(g *gate, route Route) {
-	places := make(chan struct{}, max(maxConnections, connectionsPerRequest*s.config.Lanes))
-	dials := 0
+	dials, open := 0, 0 // guarded by s.mu
 	callee, isCall := manifest.Callee(route.Host)
 	dial := func(first syn) {
 		key, requests := ends{first.from(), route.Inside}, s.config.Requests()
@@ -182,16 +181,21 @@ func (s *Session) dialAll(g *gate, route Route) {
 		if s.config.Tap.Dial != nil {
 			s.config.Tap.Dial(route.Target())
 		}
-		wait, ok := time.Duration(0), len(places) < cap(places)
+		// Streams are requests too, and there may be far more of them than lanes.
+		wait, ok := time.Duration(0), open < max(maxConnections, connectionsPerRequest*max(s.config.Lanes, requests))
+		if !ok && time.Since(s.ignored) > synRetry {
+			go s.sayOnce(fmt.Sprintf("new connections to %s wait, since an instance may have only %d, or %d for each request",
+				route.Target(), maxConnections, connectionsPerRequest))
+		}
 		if ok && dials < pacedDials && !isCall && !s.config.Tap.HoldBack {
-			wait, ok = s.relay.pace(route.Target(), len(places), requests)
+			wait, ok = s.relay.pace(route.Target(), open, requests)
 		}
 		if !ok {
 			s.ignored = time.Now()
 			return
 		}
 		dials++
-		places <- struct{}{}
+		open++
 		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target()}
 		if isCall {
 			c.callee, c.caller = callee, s.config.Caller
@@ -204,7 +208,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			delete(s.conns, key)
-			<-places
+			open--
 		})
 	}
 	for g.next(dial) == nil {
