@@ -128,6 +128,7 @@ type Local struct {
 	// Of the requests that are open now. Claimed is the fewest instances that the slow ones need, and
 	// Open the most that all of them could keep busy.
 	Claimed, Open float64 `cbor:",omitempty"`
+	Lingering     int     `cbor:",omitempty"` // have run for longer than tuning.SlowEnd
 	Free          int     `cbor:",omitempty"` // lanes
 
 	// Requests since the node started, from clients and from other sites.

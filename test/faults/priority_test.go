@@ -25,7 +25,10 @@ func reportAndCheckout(t *testing.T, checkoutPriority int) *trial.Trial {
 	cluster := fleet(2, 2)
 	cluster.Args = []string{"--room=2"}
 	tr := start(t, cluster,
-		trial.Function{Name: report, Quota: sharedRoom, Service: time.Second, Adjust: func(fn *manifest.Function) { fn.Min = reportMinimum }},
+		trial.Function{
+			Name: report, Quota: sharedRoom, Service: time.Second,
+			Adjust: func(fn *manifest.Function) { fn.Min = reportMinimum },
+		},
 		trial.Function{
 			Name: checkout, Quota: sharedRoom, Service: 80 * time.Millisecond,
 			Adjust: func(fn *manifest.Function) { fn.Priority = checkoutPriority },

@@ -21,6 +21,8 @@ type Claim struct {
 	// A function that runs nowhere may take the site's last instance of an equal that also runs elsewhere.
 	RunsNowhere, RunsElsewhere bool
 
+	Slow bool // to end its instances
+
 	Places []Place // for each node
 
 	total int
@@ -28,7 +30,8 @@ type Claim struct {
 
 // A Place is a function's part of one node.
 type Place struct {
-	Allotted int // begins as the instances that it has there
+	Allotted  int // begins as the instances that it has there
+	Meanwhile int // what it may have until Slow claims have made way
 
 	Lasting   int // of those, the ones that are ready and have not been told to end
 	Min, Held int // of those, the ones that make up the claim's
@@ -72,8 +75,9 @@ func (f Free) Fits(p *Place) int {
 
 // A Site is the state of one division.
 type Site struct {
-	Free    []Free     // for each node
-	holders [][]*Claim // for each node, those that have had a part of it
+	Free       []Free     // for each node
+	holders    [][]*Claim // for each node, those that have had a part of it
+	sparesSlow bool
 }
 
 // Divide changes each claim's Allotted, and leaves the rest in free.
@@ -89,6 +93,30 @@ func Divide(free []Free, claims []*Claim) *Site {
 			}
 		}
 	}
+	// What can be had soon is divided by itself first, or one function could have all of that and its equal only a promise.
+	s.sparesSlow = true
+	s.meet(claims)
+	for _, c := range claims {
+		c.settle()
+	}
+	s.sparesSlow = false
+	if slow := slices.DeleteFunc(slices.Clone(claims), func(c *Claim) bool { return !c.Slow }); len(slow) > 0 {
+		s.meet(claims)
+		for _, c := range slow {
+			c.settle()
+		}
+	}
+	return s
+}
+
+func (c *Claim) settle() {
+	for i := range c.Places {
+		c.Places[i].Meanwhile = c.Places[i].Allotted
+	}
+}
+
+// meet takes claims in order of priority.
+func (s *Site) meet(claims []*Claim) {
 	for _, equals := range byPriority(claims) {
 		s.raise(equals, func(c *Claim) int { return c.Min })
 	}
@@ -99,7 +127,6 @@ func Divide(free []Free, claims []*Claim) *Site {
 		s.raise(equals, func(c *Claim) int { return c.Need })
 		s.raise(equals, func(c *Claim) int { return c.Want })
 	}
-	return s
 }
 
 func byPriority(sorted []*Claim) (groups [][]*Claim) {
@@ -280,6 +307,9 @@ func (s *Site) victims(b bid, node int) (victims []victim, ok bool) {
 
 func (s *Site) nextVictim(b bid, node int, chosen []victim) (next victim) {
 	for _, other := range s.holders[node] {
+		if other.Slow && s.sparesSlow {
+			continue
+		}
 		v := victim{Claim: other, inSite: other.total, onNode: other.Places[node].Allotted}
 		for _, earlier := range chosen {
 			if earlier.Claim == other {

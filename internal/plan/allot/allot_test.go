@@ -109,6 +109,14 @@ func TestInstancesThatAreSlowToEndCostNoOthers(t *testing.T) {
 	}
 }
 
+func TestEqualsShareWhatThereIsWhileASlowFunctionEnds(t *testing.T) {
+	report, checkout, pricing := claim(0, 4, 4).with(func(c *Claim) { c.Slow = true }), claim(1, 3, 2), claim(1, 1, 0)
+	Divide(make([]Free, 1), []*Claim{report, checkout, pricing})
+	if got := [3]int{report.Places[0].Meanwhile, checkout.Places[0].Meanwhile, pricing.Places[0].Meanwhile}; got != [3]int{2, 1, 1} {
+		t.Errorf("they may have %v", got)
+	}
+}
+
 func TestReachIsWhatADivisionWouldGive(t *testing.T) {
 	for priority, want := range []int{1, 5, 11} {
 		other, c := claim(1, 10, 6, 4), claim(priority, 0, 0, 0)

@@ -7,6 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 // A running request has a lane.
@@ -84,6 +85,7 @@ func (p *Pool) Describe() plan.Local {
 		Speed: sizer.Speed(), Service: sizer.Service(), StartTime: sizer.StartTime(), Usage: sizer.Usage(),
 	}
 	held, _ := p.olderThan(sizer.HeldAfter())
+	local.Lingering, _ = p.olderThan(tuning.SlowEnd)
 	fill := 0.0
 	for _, in := range p.all {
 		fill += in.Streams.Fill() // the clients of a retired one will come back

@@ -23,6 +23,7 @@ type claimState struct {
 	noInflowAt time.Duration
 	need, want demand.Steady
 
+	slowUntil    time.Duration // see endsSlowly
 	crampedUntil time.Duration // a node's refusal may be for want of memory
 
 	endTime time.Duration     // that its instances have lately taken to make way
@@ -69,12 +70,18 @@ func (p *step) divideRoom(all []*survey) {
 			}
 		}
 	}
+	p.confineSlowEnders(surveys)
 	p.rankCores(surveys)
 	for _, s := range all {
 		s.measure()
 	}
-	if len(surveys) > 1 {
+	if len(surveys) > 1 || slices.ContainsFunc(surveys, (*survey).confined) {
 		p.allot(surveys, free)
+	}
+	for _, s := range surveys {
+		for _, n := range s.members {
+			n.confine()
+		}
 	}
 }
 
@@ -129,6 +136,7 @@ func (s *survey) makeClaim(r rivals) {
 		Priority: s.fn.Priority, Min: s.plan.Min, Held: o.Floor, Places: make([]allot.Place, len(s.Nodes)),
 		// The lead gives a function that runs nowhere a floor in a single site, so that no two sites take a last instance for it.
 		RunsNowhere: o.FleetReady == 0 && o.Floor > 0, RunsElsewhere: o.Lasting > 1,
+		Slow: s.Now < s.claims.slowUntil,
 	}
 	c, minimum := &s.claim, s.divideMinimum()
 	for i, n := range s.members {
@@ -232,14 +240,14 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 	}
 	for _, n := range s.members {
 		place, left := s.claim.Places[n.index], site.Free[n.index]
-		n.allotment = allot.Allotment{Capped: place.Allotted < n.Live, MayTake: reach[n.index] > 0 && n.vacant == 0}
+		n.allotment = allot.Allotment{Capped: place.Meanwhile < n.Live, MayTake: reach[n.index] > 0 && n.vacant == 0}
 		// A node keeps room for whoever is allotted it, but not memory.
 		lacksMemory := left.Fits(&place) < min(left.Room, place.Most-place.Allotted)
 		if lacksMemory && awaited[n.index] && s.claim.Want > s.claim.Min && !n.allotment.Capped {
 			n.allotment.Capped, n.allotment.Extra = true, left.Fits(&place)
 		}
 		if s.claim.Want > 0 || n.allotment.Capped {
-			n.allotment.Room = place.Allotted
+			n.allotment.Room = place.Meanwhile
 		}
 		if unopposed := place.Allotted + left.Room; unopposed < n.Live+free[n.index].Room {
 			n.vacant = min(n.vacant, unopposed)
@@ -277,6 +285,9 @@ func (s *survey) timeEndings() {
 		}
 		if !was || n.Live < e.live {
 			e = ending{n.Live, s.Now}
+		}
+		if s.Now > e.since+tuning.SlowEnd {
+			state.slowUntil = s.Now + tuning.SlowEndRemembered
 		}
 		if state.ending == nil {
 			state.ending = map[string]ending{}

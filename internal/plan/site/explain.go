@@ -33,7 +33,8 @@ func (s *survey) explainAllotment(all []*survey) {
 		moving = moving || place.Allotted < n.Live || place.Allotted > max(n.Live, n.vacant)
 	}
 	now := [2]int{s.needs(), c.Total()}
-	if !moving && room >= min(s.needs(), most) || now == state.logged || state.loggedAt != 0 && s.Now < state.loggedAt+explainEvery {
+	short := room < min(s.needs(), most) || s.confined() && s.needs() >= most
+	if !moving && !short || now == state.logged || state.loggedAt != 0 && s.Now < state.loggedAt+explainEvery {
 		return
 	}
 	state.logged, state.loggedAt = now, s.Now
@@ -57,6 +58,9 @@ func (s *survey) describeClaim() string {
 	}
 	if s.hold.Instances > 0 && s.claim.Held > s.plan.Min {
 		text += fmt.Sprintf(", with a hold of %d", s.claim.Held)
+	}
+	if s.confined() {
+		text += ", and leaves room to higher priorities as it is slow to end"
 	}
 	return text
 }

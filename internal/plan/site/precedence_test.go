@@ -45,6 +45,31 @@ func TestLowerPriorityYieldsOnlyFullCores(t *testing.T) {
 	}
 }
 
+func TestSlowFunctionLeavesRoomToAnIdleHigherPriority(t *testing.T) {
+	for name, test := range map[string]struct {
+		service                   time.Duration
+		lingering, priority, hold int
+		want                      int
+	}{
+		"quick requests":            {service: time.Second, priority: 1, want: 8},
+		"one stuck request":         {service: time.Second, lingering: 1, priority: 1, want: 8},
+		"long requests":             {service: 15 * time.Second, priority: 1, want: 4},
+		"long ones that are open":   {service: time.Second, lingering: 2, priority: 1, want: 4},
+		"none answered yet":         {priority: 1, want: 4},
+		"long ones beside an equal": {service: 15 * time.Second, want: 8},
+		"long ones under a hold":    {service: 15 * time.Second, priority: 1, hold: 8, want: 8},
+	} {
+		n := runner("a", 3, 3, 0)
+		n.Report.Functions[0].Service, n.Report.Functions[0].Lingering = test.service, test.lingering
+		in := input("a", plan.Hold{Instances: test.hold}, map[string]plan.Local{"a": {}})
+		in.Nodes, in.Deployed = []*Node{n}, append(in.Functions, &plan.Function{Name: "checkout", Quota: 16, Priority: test.priority})
+		order := New(plan.Default{}, rand.New(rand.NewPCG(1, 2)), nil).Step(in).Orders[0][0]
+		if got := order.Allotment.Limit(8); got != test.want {
+			t.Errorf("with %s it may have %d of 8 places, and not %d", name, got, test.want)
+		}
+	}
+}
+
 func TestLowerPriorityLeavesLinkSlots(t *testing.T) {
 	for priority, wantLazy := range []bool{true, false} {
 		holder, empty := shared("a", 1), runner("b", 0, 0, 0)

@@ -109,8 +109,9 @@ type surveyed struct {
 	recall  bool
 	retain  int
 
-	vacant    int // of room, what it need take from no other function
-	allotment allot.Allotment
+	vacant     int // of room, what it need take from no other function
+	allotment  allot.Allotment
+	confinedTo int // instances, or 0; see confineSlowEnders
 
 	lowerCores  float64 // that lower priorities use of its machine
 	equalsCores float64 // that the busiest function of its priority uses there

@@ -125,6 +125,8 @@ const (
 	CrowdedCores, YieldLasts = 0.3, 2 * time.Second
 	// FairCores is how near a function may grow to an even share of full cores with its busiest equal. At 1 they would outbid each other.
 	FairCores = 0.85
+	// SlowEnd is how long an instance must take to end for a ramp to be mostly over by then.
+	SlowEnd, SlowEndRemembered = 2 * time.Second, 10 * time.Minute
 	// KeptSlots is the share of a node's link slots that a function leaves to active ones of a higher priority.
 	KeptSlots = 0.5
 )
