@@ -102,6 +102,7 @@ func useCurl(t *testing.T, d door) {
 		curl("200 3000000 in "+version, "/zeros?n=3000000", "-o", os.DevNull, "-w", "%{http_code} %{size_download} in %{http_version}")
 		curl(largeText, "/put", "-T", "-", "-H", "Content-Type: text/plain")
 		curl(largeText, "/post", "--data-binary", "@-", "-H", "Content-Type: text/plain")
+		curl("teapot!418", "/status/418", "--data-binary", "@-", "-w", "%{http_code}")
 		curl(`"id":2`, "/sse?count=3&duration=50ms", "-N")
 	}
 }

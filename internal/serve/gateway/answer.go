@@ -43,11 +43,10 @@ func (x *Exchange) answerWithTrailer(r abi.Response, trailer, own []abi.Field) {
 	}
 	x.endHead(r.Status)
 	if x.h2 != nil {
-		x.h2.conn.out.holders.Add(1)
-		defer x.h2.conn.out.holders.Add(-1)
-		defer x.h2.setTrailer(trailer)
+		x.answered = x.writeInHTTP2(r.Body, trailer) == nil
+	} else {
+		x.answered = x.write(r.Body) == nil
 	}
-	x.answered = x.write(r.Body) == nil
 }
 
 // write sends the head and a body, of which it copies only what goes with the head.

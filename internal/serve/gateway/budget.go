@@ -96,6 +96,8 @@ func (b *Budget) admitsConnection() bool {
 	return b.connections.Load() < b.maxConnections
 }
 
+func (b *Budget) nearlyFull() bool { return b.held.Load() > b.limit.Load()/8*7 }
+
 // strained reports whether shedding is behind, and half of the overdraft is gone.
 func (b *Budget) strained() bool { return b.held.Load() > b.limit.Load()/8*9 }
 

@@ -225,3 +225,18 @@ func TestRequestsOnOneConnectionCountAsOneDescriptor(t *testing.T) {
 		t.Errorf("five streams take %d descriptors and %d bytes from ordinary requests", descriptors, bytes)
 	}
 }
+
+func TestHogsRequestsInHTTP2StopShortOfTheBudgetsEnd(t *testing.T) {
+	s := newStreamShop(t, false, Options{})
+	for buyer := range byte(3) {
+		expectBody(t, s.visitor(t, 1+buyer, false).post(t, "/buy", nil), http.StatusOK, "")
+	}
+	s.budget.limit.Store(2 << 20)
+	f := frameTo(t, s.Server, 0)
+	for got := ""; got != "429"; {
+		f.ask("GET", "/function/f/buy", true)
+		if got = f.outcome(); got == "reset" || got == "closed" || s.budget.held.Load() > s.budget.limit.Load() {
+			t.Fatalf("it got %s, and the budget holds %d bytes", got, s.budget.held.Load())
+		}
+	}
+}

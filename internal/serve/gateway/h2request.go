@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -42,6 +43,7 @@ func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
 	defer h.requestEnded()
 
 	s := newH2Request(h, w, r)
+	s.ofHog = c.server.budget.nearlyFull() && c.server.budget.isHog(c.owner, 0)
 	own := c.connection
 	own.account = c.server.budget.enter(&account{stream: s, ready: h.mayBeReady, fixed: connectionBytes})
 	defer c.server.budget.close(own.account)
@@ -91,6 +93,8 @@ func (x *Exchange) takeHeader(r *http.Request) {
 	var err error
 	x.uri, x.host, err = parseTarget(r.RequestURI, r.Host)
 	switch {
+	case x.h2.ofHog:
+		x.unreadable = overShare
 	case strings.EqualFold(r.Method, http.MethodConnect):
 		x.unreadable = noTunnel
 	case err != nil || !httpguts.ValidHeaderFieldName(r.Method) || strings.Contains(x.uri, " "): // in HTTP/1 they would say more
@@ -102,6 +106,37 @@ func (x *Exchange) takeHeader(r *http.Request) {
 	}
 }
 
+// writeInHTTP2 sends a whole answer.
+func (x *Exchange) writeInHTTP2(body []byte, trailer []abi.Field) error {
+	s := x.h2
+	dropped := s.dropLongBody()
+	s.conn.out.holders.Add(1)
+	err := x.write(body)
+	s.conn.out.holders.Add(-1)
+	s.setTrailer(trailer)
+	if err != nil || !x.bodyUnread || s.ofHog || x.grpcType() != "" {
+		return err
+	}
+	// net/http resets a stream whose request has not ended, and curl 7 then drops an answer that it has not read yet.
+	_, err = s.Write(nil)
+	if dropped {
+		x.account.pause(lingerTime)
+	} else {
+		x.account.awaitClient(lingerTime)
+		_, _ = io.Copy(io.Discard, x.conn)
+	}
+	return err
+}
+
+// dropLongBody reports whether the request's body may be too long to leave uncounted. If so, net/http keeps no more of it.
+func (s *h2Request) dropLongBody() bool {
+	long := s.r.ContentLength == exchange.UnknownLength || s.r.ContentLength > requestBytes
+	if long {
+		s.Close()
+	}
+	return long
+}
+
 // An h2Request is one stream of an h2Conn.
 type h2Request struct {
 	net.Conn         // for its addresses
@@ -109,6 +144,9 @@ type h2Request struct {
 	w                http.ResponseWriter
 	r                *http.Request
 	reading, writing deadline
+	// ofHog says that it is refused, with no body that the client could hold up. One write can open hundreds
+	// of requests, so a hog must stop short of the budget's end, and cannot be left to be shed.
+	ofHog bool
 }
 
 func newH2Request(h *h2Conn, w http.ResponseWriter, r *http.Request) *h2Request {

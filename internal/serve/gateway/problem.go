@@ -70,6 +70,10 @@ func (p *problem) writeWithRetry(x *Exchange, requestID abi.Field, seconds int) 
 	if p.status == http.StatusTooManyRequests {
 		header = append(header, abi.Field{Name: "Retry-After", Value: strconv.Itoa(seconds)})
 	}
+	if x.h2 != nil && x.h2.ofHog {
+		x.answer(abi.Response{Status: p.status, Header: header[1:]}, requestID, abi.Field{Name: problemHeader, Value: p.code})
+		return
+	}
 	body, _ := json.Marshal(struct { // strings, a number and a truth value cannot fail
 		Type       string `json:"type"`
 		Title      string `json:"title"`

@@ -173,7 +173,7 @@ func (x *Exchange) endStream() {
 	x.endUpload()
 	x.hangUp.endRequest()
 	if x.h2 != nil {
-		x.h2.Close() // or net/http would keep what the client still sends
+		x.h2.dropLongBody()
 	}
 	if x.stream == nil {
 		return
