@@ -13,19 +13,24 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 )
 
-// stallInHTTP2 is all that a bot says on a connection: 250 requests, of which half send no body and none gives its answer a window.
-func stallInHTTP2() []byte {
+func headerBlock(path string) []byte {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	const path = "/function/" + function + "/"
 	for name, value := range map[string]string{":method": "POST", ":path": path, ":scheme": "http", ":authority": "a"} {
 		_ = encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true})
 	}
+	return block.Bytes()
+}
+
+// stallInHTTP2 is all that a bot says on a connection: 250 requests, of which half
+// never send their bodies, and half give their answers no window. None costs an instance any time.
+func stallInHTTP2() []byte {
+	blocks := [][]byte{headerBlock("/healthz"), headerBlock("/function/" + function + "/")}
 	all := bytes.NewBufferString(http2.ClientPreface)
 	frames := http2.NewFramer(all, nil)
 	_ = frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
 	for i := range uint32(250) {
-		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: i%2 == 0})
+		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: blocks[i%2], EndHeaders: true, EndStream: i%2 == 0})
 	}
 	return all.Bytes()
 }
