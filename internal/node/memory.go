@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// memoryPeriod bounds how far one instance can overshoot: a core touches some
-	// 20 MB of new memory in this time.
-	memoryPeriod = 10 * time.Millisecond
+	// memoryPeriod bounds how far one instance can overshoot: a core touches about touchedInPeriod of new memory in this time.
+	memoryPeriod    = 10 * time.Millisecond
+	touchedInPeriod = 20 << 20
+	// mostPeriods may pass between two checks, if the instances could not reach the limit sooner.
+	mostPeriods = 5
 	// ordinaryOverrun is what a process needs for itself, and for the request that
 	// takes it past its budget. An instance within it is never killed.
 	ordinaryOverrun = 64 << 20
@@ -21,19 +23,26 @@ const (
 // guardMemory holds the node to its limit while requests run. An instance's budget is
 // looked at only between requests, and one request may take all that its manifest allows.
 func (l *loop) guardMemory() {
-	ticker := time.NewTicker(memoryPeriod)
-	defer ticker.Stop()
+	timer := time.NewTimer(memoryPeriod)
+	defer timer.Stop()
 	open := gauges{}
 	defer open.close()
 	for {
 		select {
-		case <-ticker.C:
-			l.checkMemory(open)
+		case <-timer.C:
+			left := l.checkMemory(open)
 			open.closeUnread()
+			timer.Reset(nextMemoryCheck(left, len(open)))
 		case <-l.catalog.Done():
 			return
 		}
 	}
+}
+
+// nextMemoryCheck is how long so many instances, and one more, need to touch the bytes that are left.
+func nextMemoryCheck(left int64, instances int) time.Duration {
+	periods := left / (int64(instances+1) * touchedInPeriod)
+	return time.Duration(min(max(periods, 1), mostPeriods)) * memoryPeriod
 }
 
 // gauges has one for each instance, by its id.
@@ -75,8 +84,8 @@ func (all gauges) close() {
 }
 
 // checkMemory first gives up idle images and the reserve, and then the instance that is
-// furthest past its budget.
-func (l *loop) checkMemory(open gauges) {
+// furthest past its budget. It returns the bytes that are left under the limit.
+func (l *loop) checkMemory(open gauges) (left int64) {
 	var worst dispatch.Consumer
 	var worstOverrun, overrun, unused int64
 	for _, f := range *l.running.Load() {
@@ -88,10 +97,12 @@ func (l *loop) checkMemory(open gauges) {
 			}
 		}
 	}
-	if free := l.depot.Overrun(overrun); free+unused < 0 && worstOverrun > ordinaryOverrun {
+	left = l.depot.Overrun(overrun) + unused
+	if left < 0 && worstOverrun > ordinaryOverrun {
 		why := fmt.Sprintf("it had taken %d MB, and the node was over its limit of %d MB; raise --memory-limit-mb, or use less in one request",
 			(worst.Budget+worstOverrun)>>20, l.MemoryLimit>>20)
 		l.Log.Warn("killed an instance", "function", worst.Function, "instance", worst.ID, "why", why)
 		worst.Kill(why)
 	}
+	return left
 }
