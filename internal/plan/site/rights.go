@@ -55,7 +55,8 @@ func (s *survey) moveRights() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
-		a.First = s.forSuccessor(n)
+		// Room that has been allotted comes before room that could be taken from others, since none is taken while any is free.
+		a.First = max(s.forSuccessor(n), min(n.allotment.Room, n.room)*btoi(n.expected() && n.allotment.Room > n.Live))
 		a.Needed = max(a.Needed, a.First)
 		n.recall = s.recalled && mayRecall
 		switch {
