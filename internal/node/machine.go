@@ -33,7 +33,9 @@ func lockDir(dir string) (unlock func() error, err error) {
 // It has a goroutine of its own, since a file of /proc can keep its reader waiting.
 func (l *loop) measureCores() {
 	for {
-		l.idleCores.Store(new(l.machine.Idle(time.Now())))
+		idle := l.machine.Idle(time.Now())
+		l.idleCores.Store(&idle)
+		cores.SetIdleShare(idle / l.machine.Count())
 		for _, f := range *l.visited.Load() {
 			f.pool.Measure(cores.TreeClock)
 		}

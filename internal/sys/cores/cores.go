@@ -52,6 +52,15 @@ func Hold() (release func()) {
 	})
 }
 
+// SetIdleShare tells Govern what share of the machine's cores is idle.
+func SetIdleShare(share float64) {
+	process.Lock()
+	defer process.Unlock()
+	if process.governor != nil {
+		process.governor.crowded = share < crowdedBelow
+	}
+}
+
 // Govern sets GOMAXPROCS until ctx ends. If it is already running, it returns.
 //
 // It also gives back the garbage of heavy work once the process is idle, since an

@@ -36,6 +36,20 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 	}
 }
 
+func TestACrowdedMachineGetsMoreProcessorsForTheSameLoad(t *testing.T) {
+	g := &governor{all: 32, procs: 1}
+	for _, step := range []struct {
+		crowded bool
+		load    float64
+		want    int
+	}{{true, 0.1, 1}, {true, 0.6, 3}, {false, 0.6, 1}} {
+		g.crowded = step.crowded
+		if got := g.observe(sample{span: calmSpell, load: step.load}); got != step.want {
+			t.Errorf("%+v left %d processors", step, got)
+		}
+	}
+}
+
 func TestOneSweepFollowsHeavyWork(t *testing.T) {
 	g := &governor{all: 4, procs: 4}
 	sweeps := func(load float64) (count int) {

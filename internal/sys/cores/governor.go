@@ -17,6 +17,10 @@ const (
 	// A queue of longQueue goroutines for each processor, twice running, shows it.
 	longQueue = 16
 
+	// Where less than crowdedBelow of the cores are idle, a thread often waits for one, and with a single processor
+	// every request waits with it. Each processor is then given only wellUsedInCrowd. See journal/decisions/crowded-nodes.md.
+	crowdedBelow, wellUsedInCrowd = 0.5, 0.25
+
 	// sweepAfter is how much idleness must follow heavy work before its garbage goes.
 	sweepAfter = 3 * time.Second
 )
@@ -33,6 +37,7 @@ type sample struct {
 type governor struct {
 	all, procs int
 	wasQueued  bool
+	crowded    bool
 	calm       time.Duration // since the last decision
 	work       float64       // core-seconds in that time
 	sweepIn    time.Duration // of idleness; not above 0 if there is nothing to sweep
@@ -56,7 +61,11 @@ func (g *governor) observe(s sample) int {
 	if g.calm < calmSpell {
 		return g.procs
 	}
-	return g.set(min(g.procs, int(math.Ceil(g.work/g.calm.Seconds()/wellUsed))))
+	load := g.work / g.calm.Seconds()
+	if g.crowded {
+		return g.set(int(math.Ceil(load / wellUsedInCrowd)))
+	}
+	return g.set(min(g.procs, int(math.Ceil(load/wellUsed))))
 }
 
 // sweepDue is true once for each spell on more than one processor.
