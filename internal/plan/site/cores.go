@@ -35,6 +35,7 @@ func (e estimate) mean(now time.Duration, reading float64) estimate {
 // weighCores works out how many instances each node's cores can keep busy.
 func (s *survey) weighCores() {
 	var used, busy float64
+	running := s.total(func(n *surveyed) int { return btoi(n.runs()) })
 	for _, n := range s.members {
 		used, busy = used+n.Usage.Cores, busy+n.busy()
 	}
@@ -53,12 +54,20 @@ func (s *survey) weighCores() {
 	for _, n := range s.members {
 		n.runnable, n.worthKeeping = float64(n.room), n.Live
 		if s.coresEach > 0 && n.Heat.Cores > 0 && s.Now-n.HeatAt < tuning.OrderLasts {
-			n.cores = n.Usage.Cores + n.furtherCores(used/float64(len(s.members)))
+			n.cores = n.Usage.Cores + n.furtherCores(used/float64(len(s.members)))*s.sharesOfCores(n, running)
 			s.runnable[n.Name] = update(earlier[n.Name], s.Now, min(n.runnable, n.busy()+(n.cores-n.Usage.Cores)/s.coresEach))
 			n.runnable = min(n.runnable, s.runnable[n.Name].instances)
 			s.thinOut(n)
 		}
 	}
+}
+
+// sharesOfCores is how many nodes' further cores one may use. On a shared machine, those that can run the function have the others' too.
+func (s *survey) sharesOfCores(n *surveyed, running int) float64 {
+	if !n.runs() {
+		return 1
+	}
+	return max(1, float64(min(len(s.members), 1+n.Heat.Neighbours))/float64(running))
 }
 
 // thinOut ends instances that a stall or a wrong forecast has brought, once they plainly do little but take turns on full cores.

@@ -47,3 +47,13 @@ func TestInstancesThatOnlyTakeTurnsAreThinnedOut(t *testing.T) {
 		t.Errorf("nodes with eight instances on two cores are to run %v", got)
 	}
 }
+
+func TestOneHolderMayUseASharedMachinesIdleCores(t *testing.T) {
+	p, now := New(plan.Default{}, rand.New(rand.NewPCG(1, 2)), nil), time.Minute
+	holder, bare := swamped("a", 4, 0.8, 1), swamped("b", 0, 0, 1)
+	holder.Heat.Neighbours, bare.Heat.Neighbours = 1, 1
+	bare.Report.Functions[0] = plan.NodeReport{Local: plan.Local{Function: "f"}}
+	if got := settle(p, &now, holder, bare); got != [2]int{8, 0} {
+		t.Errorf("on a machine that is half idle, four instances are to become %v", got)
+	}
+}
