@@ -70,6 +70,9 @@ A request that does nothing (`test/cost`), at 1,100 a second, in µs of the node
 So they cost 2.5% by themselves. Runs in turn on the quiet VM drifted too much to tell: 171, 169 and 206 for 52c1c829 against 167, 193 and 194, and
 back to back 100, 112 and 116 against 108, 122 and 117. A call on the mesh took 15.9, 16.3 and 16.3 µs there before, and 17.3, 19.4 and 17.1 after.
 
+`onsale-16` at a third of its traffic, on six nodes and twelve reserved cores, three times in turn: neither 52c1c829 nor b9a891dd lost a checkout.
+The nodes took 18.2, 17.9 and 18.0 s before, and 17.0, 18.0 and 17.6 after. The 99th percentile was 12.7, 9.8 and 12.3 ms, and then 14.0, 10.1 and 16.8.
+
 Three nodes of c10dbb62 were replaced one by one, up to two. An upload of 900 KB with an answer in two parts passed from old to new, and from new to old.
 
 ## Wrong guesses
@@ -79,6 +82,10 @@ Three nodes of c10dbb62 were replaced one by one, up to two. An upload of 900 KB
 - That net/http is done with a connection's reader when it closes the connection. The race detector showed a read after the reader had gone back to its pool.
 - That small pieces need no turns. The end of a buyer's answer is one, and would have waited behind every stream of a bot's.
 - That net/http's `Content-Length: 0` on an answer with only a trailer is harmless. Behind HAProxy in `mode http`, gRPC's errors lost their status.
+- That an answer may precede the end of an upload in HTTP/2. It may, but net/http then resets the stream, and curl 7.88 dropped the answer. The handler now lingers for 500 ms.
+- That buyers who were lost beside a bot's stalled requests in HTTP/2 (162 of 1,000, in one run of six on the busy VM) had met a full budget. A hog's requests now stop at
+  seven eighths of it, but on two starved cores one run of two still failed, against both before, and the refusals that were logged came from the pool. Half of the bot's requests also ran
+  the function, 1,000 times a second. The test's now stall at `/healthz` instead, and it passed six times of six. What the earlier stop gains by itself is not known.
 - That a peer never uses a call's number twice. The fuzzer's seeds did, and left a reader waiting for ever.
 
 ## What is left
