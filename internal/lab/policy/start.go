@@ -29,7 +29,7 @@ func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
 		}
 		switch {
 		case p.Prestarted:
-			starts[i] = l.place(p.peak(s, i), s.SiteShares(i), nil)
+			starts[i] = l.place(p.peak(s, i), s.PeakRates(i), nil)
 		case pinned(f):
 			for n := range f.Start.Instances {
 				node := publishers[i][n%len(publishers[i])]
