@@ -20,7 +20,8 @@ const (
 	MinBackoff, MaxBackoff = 50 * time.Millisecond, 5 * time.Second
 )
 
-const nodeStops = "the node is stopping"
+// Why an instance is retired.
+const nodeStops, superseded = "the node is stopping", "another revision took its traffic"
 
 // An Instance holds a right and room from before its process exists until after that is gone.
 type Instance struct {

@@ -114,7 +114,7 @@ func (p *Pool) changeMix(want int) {
 		}
 	}
 	change := p.remixer.Next(now, mix, p.State(), want)
-	p.retireSome(-change.Outdated, "another revision took its traffic", func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
+	p.retireSome(-change.Outdated, superseded, func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
 	p.retireSome(-change.Main, p.room.WhyEnd(p.ready), isMain)
 	p.retireSome(-change.Canary, p.room.WhyEnd(p.ready), p.isCanary)
 	if change.Main > 0 && p.source.OnDisk {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/pool"
 )
 
@@ -55,6 +56,11 @@ func (in *Instance) awaitsStreams() bool {
 	return in.Streams.Open() > 0 && in.Process.GivesStreamsTime()
 }
 
+// owesGrace says that a sound instance went for a release or a scale-in, and that the function is not down for want of its place.
+func (p *Pool) owesGrace(in *Instance) bool {
+	return p.RunsInFleet && (in.Retired == allot.NotNeeded || in.Retired == superseded)
+}
+
 // hurryStreams cuts those of retired instances short, for as many as stand in the way of new ones.
 func (p *Pool) hurryStreams(want int) {
 	if want <= p.ready+p.starting || !slices.ContainsFunc(p.all, (*Instance).awaitsStreams) || p.failing() {
@@ -66,7 +72,7 @@ func (p *Pool) hurryStreams(want int) {
 		}
 	}
 	for _, in := range p.all {
-		if in.awaitsStreams() && pool.CutsStreamsShort(p.State(), len(p.all), want) {
+		if in.awaitsStreams() && !p.owesGrace(in) && pool.CutsStreamsShort(p.State(), len(p.all), want) {
 			in.Process.CutStreamsShort()
 			want--
 		}

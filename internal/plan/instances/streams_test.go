@@ -1,0 +1,67 @@
+package instances
+
+import (
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/allot"
+	"github.com/forktree/forktree/internal/plan/quota"
+)
+
+// A fakeHost has room for any number of instances, and panics at any call that a test does not expect.
+type fakeHost struct {
+	Host
+	pool *Pool
+}
+
+func (*fakeHost) Now() time.Duration { return time.Second }
+func (*fakeHost) Closed() bool       { return false }
+func (*fakeHost) Room() allot.Room   { return allot.Room{Free: 8} }
+func (*fakeHost) Recall() bool       { return false }
+func (*fakeHost) TendSpare()         {}
+
+func (*fakeHost) ChangeRoom(share *allot.Share, next allot.Share) bool {
+	*share = next
+	return true
+}
+
+func (h *fakeHost) Fork(s *Source) {
+	h.pool.Add(&Instance{Process: &fakeProcess{}, Snapshot: s.Snapshot, Lanes: s.Lanes})
+}
+
+type fakeProcess struct {
+	Process
+	retired, cut bool
+}
+
+func (p *fakeProcess) Retiring()              { p.retired = true }
+func (p *fakeProcess) StopIfDone()            {}
+func (p *fakeProcess) GivesStreamsTime() bool { return p.retired && !p.cut }
+func (p *fakeProcess) CutStreamsShort()       { p.cut = true }
+
+func TestStreamsLoseTheirGraceOnlyToAFailureOrAnOutage(t *testing.T) {
+	for _, c := range []struct {
+		why              string
+		runsInFleet, cut bool
+	}{
+		{superseded, true, false},
+		{allot.NotNeeded, true, false},
+		{superseded, false, true},
+		{"a request timed out", true, true},
+	} {
+		host := &fakeHost{}
+		p := New(host, true, time.Second)
+		host.pool, p.RunsInFleet, p.Sizer.Target = p, c.runsInFleet, 1
+		p.Purse.Sync([]quota.Parcel{{ID: "only", Count: 1}})
+		p.SetSource("s", &Source{Snapshot: "s", Whole: true, Lanes: 1, Deadline: time.Second})
+		p.Reconcile()
+		in := p.All()[0]
+		p.Admit(in, time.Millisecond, time.Millisecond, true)
+		in.Streams.Opened()
+		p.Retire(in, c.why)
+		p.Reconcile()
+		if cut := in.Process.(*fakeProcess).cut; cut != c.cut {
+			t.Errorf("retired as %q, with others in the fleet %v: cut short is %v", c.why, c.runsInFleet, cut)
+		}
+	}
+}
