@@ -70,14 +70,15 @@ func TestDivide(t *testing.T) {
 			claim(0, 4, 4, 0), claim(1, 2, 0, 0).with(onlyFirst), []int{2, 2}, []int{2, 0},
 		},
 		{"but an equal's do", []Free{{}, {Room: 4}}, claim(0, 4, 4, 0), claim(0, 2, 0, 0).with(onlyFirst), []int{4, 0}, []int{0, 2}},
-		{"nothing ends where the image has yet to go", full(), claim(0, 8, 4, 4), claim(1, 8, 0, 0).with(onlyFirst), []int{0, 4}, []int{4, 0}},
+		{"none ends ahead of the image", full(), claim(0, 8, 4, 4), claim(1, 8, 0, 0).with(onlyFirst), []int{0, 4}, []int{4, 0}},
 		{
 			"a named node is cleared", []Free{{}, {Room: 4}},
 			claim(0, 2, 4, 0), claim(1, 0, 0, 0).with(func(c *Claim) { c.Places[0].Named = 2 }), []int{2, 0}, []int{2, 0},
 		},
 		{
 			"a function that runs nowhere gets one instance", full(),
-			claim(0, 4, 1, 0).with(func(c *Claim) { c.RunsElsewhere = true }), claim(0, 4, 0, 0).with(func(c *Claim) { c.RunsNowhere = true }),
+			claim(0, 4, 1, 0).with(func(c *Claim) { c.RunsElsewhere = true }),
+			claim(0, 4, 0, 0).with(func(c *Claim) { c.RunsNowhere = true }),
 			[]int{0, 0}, []int{1, 0},
 		},
 		{

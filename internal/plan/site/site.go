@@ -110,7 +110,8 @@ func (p *Planner) Step(in Input) Output {
 		surveys[i] = st.survey(fn)
 	}
 	followCallers(surveys)
-	st.byPriority = slices.SortedStableFunc(slices.Values(surveys), func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
+	st.byPriority = slices.Clone(surveys)
+	slices.SortStableFunc(st.byPriority, func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
 	st.divideRoom(st.byPriority)
 	st.weighCrowds(surveys)
 	for _, s := range st.byPriority {
