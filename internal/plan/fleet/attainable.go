@@ -23,18 +23,19 @@ func (c *census) planAttainable() {
 
 // judgeHolders tells the sites whether all holders together suffice for the demand, as far as the quota allows that.
 func (c *census) judgeHolders() {
-	var busy, covered, largest float64
+	var busy, soon, covered, largest float64
 	for _, s := range c.counted {
 		busy += max(s.Claimed, s.busy(0, c.calmService))
+		soon += max(s.Claimed, s.busy(time.Second, c.calmService))
 		covered, largest = covered+float64(s.CoveredNow), max(largest, float64(s.CoveredNow))
 	}
-	busy = min(busy, float64(c.outlook.FleetHeld))
+	busy, soon = min(busy, float64(c.outlook.FleetHeld)), min(soon, float64(c.outlook.FleetHeld))
 	mayLoseOne := len(c.counted) > 1 && !c.outlook.Awaiting // just after one loss, no cores are spare to prepare for another
 	holders := plan.Ample
 	switch {
 	case covered < busy:
 		holders = plan.TooFew
-	case covered-largest < busy && mayLoseOne:
+	case covered-largest < soon && mayLoseOne:
 		holders = plan.NoMargin
 	}
 	for _, s := range c.counted {

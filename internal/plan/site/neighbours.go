@@ -83,8 +83,23 @@ func (s *survey) canWait() bool {
 // unhurried says that the copy to a node began at a gentle pace, and can go on so.
 func (s *survey) unhurried(n *surveyed) bool { return s.placed[n.Name].unhurried && s.canWait() }
 
+// hurryIfSwamped ends the gentle pace for good once requests pile up at full holders. The lead may have been lost with its site.
+func (s *survey) hurryIfSwamped() {
+	room := float64(s.total(func(n *surveyed) int { return s.counted(n) * btoi(n.fast()) }))
+	if room == 0 || (s.open-room)/room*s.service.Seconds() < tuning.ReactionTime.Seconds() {
+		return
+	}
+	for node, p := range s.placed {
+		p.unhurried = false
+		s.placed[node] = p
+	}
+}
+
+// disturbingCopies is how many of a site's nodes may be getting one function's image, if another has to bear with that.
+func disturbingCopies(nodes int) int { return (nodes + 7) / 8 }
+
 // besideNeighbours narrows the candidates for a copy to those where it disturbs nobody, and adds room enough to repay its cores.
-// A function that is short of holders and has no such candidate takes the others, one at a time.
+// A function that is short of holders and has no such candidate takes the others, a few at a time.
 func (c *choice) besideNeighbours(candidates []heat.Prediction) []heat.Prediction {
 	if len(candidates) == 0 || !c.hasBusyNeighbours() || c.isAskedFor() {
 		return candidates
@@ -99,8 +114,8 @@ func (c *choice) besideNeighbours(candidates []heat.Prediction) []heat.Predictio
 	harmless := slices.DeleteFunc(slices.Clone(candidates), func(p heat.Prediction) bool {
 		return c.disturbs(c.member(p.Node)) || p.Saves < tuning.CrowdedCopyGain*p.Costs
 	})
-	underWay := len(c.joiners) > 0 || slices.ContainsFunc(c.members, (*surveyed).receiving)
-	if len(harmless) == 0 && c.plan.Holders != plan.Ample && !underWay {
+	underWay := len(c.joiners) + len(c.where((*surveyed).receiving))
+	if len(harmless) == 0 && c.plan.Holders != plan.Ample && underWay < disturbingCopies(len(c.Nodes)) {
 		return candidates
 	}
 	return harmless

@@ -19,6 +19,8 @@ type tenant struct {
 	busy     float64 // instances
 	running  []int   // on the first nodes, which are its holders
 	holders  plan.Sufficiency
+	open     float64 // requests on each holder
+	start    time.Duration
 }
 
 // planTenants returns each one's orders, by node.
@@ -27,7 +29,7 @@ func planTenants(tenants ...tenant) map[string][]plan.Order {
 	in := Input{View: plan.View{Now: time.Hour, Self: "0", Site: "s", Holds: oneHold{}}}
 	siteOf := map[string]string{}
 	for i := range nodes {
-		report := heat.Report{Room: room, FreeRoom: room, FreeMemory: 1 << 40, Slots: 16, FreeSlots: 16}
+		report := heat.Report{Room: room, FreeRoom: room, FreeMemory: 1 << 40, Slots: 16, FreeSlots: 16, Cores: 8, IdleCPU: 1}
 		in.Nodes = append(in.Nodes, &Node{Name: fmt.Sprint(i), Report: &plan.Report{}, Heat: report, HeatAt: in.Now})
 		siteOf[fmt.Sprint(i)] = "s"
 	}
@@ -41,7 +43,7 @@ func planTenants(tenants ...tenant) map[string][]plan.Order {
 			local := plan.Local{Function: f.name, Snapshot: "v1", Rights: room}
 			if i < len(f.running) {
 				local.Copy, local.Serving, local.Service, local.Limit = plan.Whole, true, service, room
-				local.Ready, local.Live = f.running[i], f.running[i]
+				local.Ready, local.Live, local.Open, local.StartTime = f.running[i], f.running[i], f.open, f.start
 			}
 			n.Heat.FreeRoom -= local.Live
 			n.Report.Functions = append(n.Report.Functions, plan.NodeReport{Local: local, Entry: demand.Trend{Once: rate, Twice: rate}})
@@ -110,6 +112,25 @@ func TestCopiesBesideBusyFunctions(t *testing.T) {
 		if len(nodes) != c.copies || unhurried != c.unhurried || len(c.checkout) == 3 && slices.Min(nodes) < 3 {
 			t.Errorf("%s: nodes %v get a copy, %d of them gently; want %d and %d", name, nodes, unhurried, c.copies, c.unhurried)
 		}
+	}
+}
+
+func TestASwampedSiteHurriesItsCopiesWithoutTheLead(t *testing.T) {
+	nodes, unhurried := fetchesOf(planTenants(
+		tenant{name: "checkout", priority: 1, busy: 15, running: []int{8, 8, 8}},
+		tenant{name: "browse", busy: 45, running: []int{8}, holders: plan.Ample, open: 80},
+	)["browse"])
+	if len(nodes) == 0 || unhurried > 0 {
+		t.Errorf("nodes %v get a copy, %d of them gently", nodes, unhurried)
+	}
+}
+
+func TestRestoresLeaveCoresToOtherFunctions(t *testing.T) {
+	search := tenant{name: "search", busy: 10, running: []int{2}, start: 80 * time.Millisecond}
+	alone := planTenants(search)["search"][0].Instances
+	crowded := planTenants(search, tenant{name: "queue", busy: 20, running: []int{4, 4, 4, 4, 4, 4}})["search"][0].Instances
+	if alone < 10 || crowded != 4 {
+		t.Errorf("from 2 instances on 8 cores, a node goes to %d by itself and to %d beside another function", alone, crowded)
 	}
 }
 

@@ -238,6 +238,7 @@ func (s *survey) measure() {
 // decide adds the function's order to those of each live node.
 func (s *survey) decide(orders [][]plan.Order) {
 	s.spreadImage()
+	s.hurryIfSwamped()
 	s.limitStarts()
 	s.assignInstances()
 	s.assignKeeps()
