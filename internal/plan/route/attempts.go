@@ -9,9 +9,8 @@ import (
 // A Prospect is what a request would find in this node's own queue.
 type Prospect struct {
 	Wait, Service, Doubt      time.Duration
-	Duration                  time.Duration // of a whole request, where Service is its share of an instance
-	Standing, Stranded, Grows bool          // as in Question
-	Admitted                  bool          // it may join the queue
+	Standing, Stranded, Grows bool // as in Question
+	Admitted                  bool // it may join the queue
 }
 
 // Immediate says that the request can start here at once, so that no router need be asked.
@@ -54,9 +53,6 @@ func (a *Attempts) Begin() bool {
 func (r *Router) Place(now time.Duration, a *Attempts, here Prospect, budget time.Duration) Choice {
 	if !here.Admitted {
 		here.Wait = pool.Never
-	}
-	if here.Duration < budget {
-		budget -= max(0, here.Duration-here.Service)
 	}
 	choice := r.Choose(now, Question{
 		Origin: a.Origin, Call: a.Call, Budget: budget, Wait: here.Wait, Service: here.Service, Doubt: here.Doubt,

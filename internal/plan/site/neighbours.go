@@ -15,7 +15,6 @@ import (
 // A crowd is the busy functions on one node.
 type crowd struct {
 	instances float64 // that they are expected to run there
-	chained   float64 // of those, in chains of calls
 	priority  int     // the highest of those that run there
 }
 
@@ -43,9 +42,6 @@ func (p *step) weighCrowds(surveys []*survey) {
 			c := &p.crowds[n.index]
 			n.expects = float64(max(s.want, s.prepare)) / float64(len(holders))
 			c.instances += n.expects
-			if s.plan.Reserve > 0 {
-				c.chained += n.expects
-			}
 			if n.Live > 0 {
 				c.priority = max(c.priority, s.fn.Priority)
 			}
@@ -63,11 +59,7 @@ func (s *survey) appeal(n *surveyed) float64 {
 	if s.neighboursShare == 0 {
 		return 1
 	}
-	c, room := s.crowds[n.index], float64(max(1, n.Heat.Room))
-	if s.plan.Reserve > 0 { // near its callers
-		return (1 + 4*n.Entry.Once/max(1, s.entry.Once)) * s.policy.Appeal((c.instances-n.expects)/room)
-	}
-	return s.policy.Appeal((c.instances - n.expects + 2*c.chained) / room)
+	return s.policy.Appeal((s.crowds[n.index].instances - n.expects) / float64(max(1, n.Heat.Room)))
 }
 
 // disturbs says that a copy to the node would take cores from the requests of a higher priority.
