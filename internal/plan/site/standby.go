@@ -172,8 +172,8 @@ func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
 	}
 	share := float64(len(p.Fleet.Nodes(p.Site))) / float64(p.Fleet.Size())
 	for f, s := range surveys {
-		weight := p.weights[s.fn.Name]
-		demand := standby.Demand(max(s.fn.Quota, weight.Quota), max(s.fn.Scheduled, weight.Scheduled), share, s.standby.peak.Update(p.Now, s.want))
+		weight, peak := p.weights[s.fn.Name], s.standby.peak.Update(p.Now, s.want)
+		demand := standby.Demand(max(s.fn.Quota, weight.Quota), max(s.fn.Scheduled, weight.Scheduled), share, peak)
 		bytes := [tiers]int64{memory: s.fn.ImageBytes, disk: s.fn.FileBytes}
 		for t := range tiers {
 			sites[t].Functions = append(sites[t].Functions, standby.Function{Bytes: bytes[t], Demand: demand, Quota: s.fn.Quota, Rank: weight.Rank})
