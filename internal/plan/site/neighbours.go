@@ -135,13 +135,12 @@ func (c *choice) copying() map[string]bool {
 	return nodes
 }
 
-// limitStarts leaves a node cores for other functions' requests. A server's restore keeps one busy for as long as it takes.
+// limitStarts leaves a node cores for a higher priority's requests. A server's restore keeps one busy for as long as it takes.
 func (s *survey) limitStarts() {
-	if !s.hasBusyNeighbours() || s.startTime < tuning.SitePeriod || s.startsSlowly() {
+	if s.startTime < tuning.SitePeriod || s.startsSlowly() {
 		return
 	}
-	for _, n := range s.members {
-		atOnce := max(1, math.Floor(tuning.CrowdedStartCores*n.Heat.Cores/float64(1+n.Heat.Neighbours)))
-		n.runnable = min(n.runnable, float64(n.Ready)+atOnce)
+	for _, n := range s.where(s.disturbs) {
+		n.runnable = min(n.runnable, float64(n.Ready)+max(1, math.Floor(tuning.CrowdedStartCores*n.Heat.Cores)))
 	}
 }

@@ -125,12 +125,15 @@ func TestASwampedSiteHurriesItsCopiesWithoutTheLead(t *testing.T) {
 	}
 }
 
-func TestRestoresLeaveCoresToOtherFunctions(t *testing.T) {
-	search := tenant{name: "search", busy: 10, running: []int{2}, start: 80 * time.Millisecond}
-	alone := planTenants(search)["search"][0].Instances
-	crowded := planTenants(search, tenant{name: "queue", busy: 20, running: []int{4, 4, 4, 4, 4, 4}})["search"][0].Instances
-	if alone < 10 || crowded != 4 {
-		t.Errorf("from 2 instances on 8 cores, a node goes to %d by itself and to %d beside another function", alone, crowded)
+func TestRestoresLeaveCoresToAHigherPriority(t *testing.T) {
+	beside := func(priority int) int {
+		return planTenants(
+			tenant{name: "search", busy: 10, running: []int{2}, start: 80 * time.Millisecond},
+			tenant{name: "queue", priority: priority, busy: 20, running: []int{4, 4, 4, 4, 4, 4}},
+		)["search"][0].Instances
+	}
+	if equal, higher := beside(0), beside(1); equal < 10 || higher != 4 {
+		t.Errorf("from 2 instances on 8 cores, a node goes to %d beside an equal, and to %d beside a higher priority", equal, higher)
 	}
 }
 

@@ -56,7 +56,7 @@ const (
 	SharedCopyCPU = 6e-9
 	// A site is crowded, for one function, once the others want CrowdedShare of its room.
 	CrowdedShare = 0.125
-	// CrowdedStartCores is the share of a node's cores that one function's restores may then take.
+	// CrowdedStartCores is the share of a node's cores that one function's restores may then take, beside a higher priority.
 	CrowdedStartCores = 0.25
 	// CrowdedCopyGain is the instance-seconds that a copy must gain for each core-second that it takes from other busy functions.
 	CrowdedCopyGain = 2
