@@ -1,0 +1,30 @@
+# The shop on one machine
+
+`bench --standby on` on a 32-vCPU AMD EPYC with 128 GB, with seed 61. **Each figure is one run, and none meets the target** of 0.2% in all and 1% for each function.
+All were valid and kept every promise. A harness that also traced instances' CPU time made them. The runs marked * restarted the nodes of the run before, and did not deploy again.
+"Other" is CPU that none of the run's processes got, most of it withheld by the host.
+
+| Scenario | Code | Lost, % | Checkout | Worst other | CPU seconds of 320: instances, nodes, other |
+|---|---|---|---|---|---|
+| `shop-16` with direct traffic in place of calls, on untouched memory | 3be20a21 | 6.8 | 10.5 | 13.6 | 108, 145, 9 |
+| `shop-16`, under a profiler | 1bb91af7 | 7.2 | 64.8 | 0.07 | 109, 101, 15 |
+| the same* | 1bb91af7 | 28.2 | 98.3 | 27.3 | 84, 127, **66** |
+| `shop-16` | 30458dd0, with [more processors](../decisions/crowded-nodes.md) | 57.5 | 93.9 | 68.7 | 100, 100, **75** |
+| `shop-half-16`* | the same | 1.8 | 12.6 | 2.3 | 97, 90, 17 |
+
+The two runs with a fifth of the cores withheld say little about the code. `shop-faults-16`, `--policy random` and `--policy replicas` have no real run.
+
+## Why buyers are lost
+
+1. **`pricing` has too small a quota for this machine.** It takes one request at a time, and holds it while it calls `rates`. The quota of 15 supposes 6 ms, and carries 960 a second only up to 15.6 ms.
+   A call of it takes 12 ms with the cores idle. At 77% busy all 15 instances ran and answered 550 a second, which is 27 ms each. The checkout still lost two thirds 12 s after the ramp,
+   so starting them sooner would not have helped.
+2. **The machine is close to full even when nothing starts.** It used 20 to 25 cores while serving 55 to 70% of the checkouts. The Java checkout took 4 to 8 ms of CPU a request, for four HTTP calls, and `pricing` over 2.
+   Copies and restores add about 5 cores during the ramp.
+3. **At half the rates, the checkout grew too slowly:** nine tenths of its loss fell in two seconds. [A fix](../decisions/crowded-nodes.md) came after this run.
+4. **Lower priorities pay when the checkout cannot be saved.** They weigh less on crowded cores from 69d86f00 on. `browse` lost 0.07% of the full rate before, and 2.3% of half of it after. Other changes lie between those runs.
+
+Cores at the peak of the second run, by `perf`: nodes, harness and generator 9.9, Node.js 4.4, Java 3.7, Go instances 3.1. The nodes' part is flat: gateways 2.2, requests from peers 1.8, Go's scheduler 1.1,
+planning 0.6, the link model 0.5. The harness and its questions took 0.7.
+
+**A wrong guess** was that one hot spot would explain the nodes' 1 ms for each request, which is twice what they take in `onsale-16`. Why an answer costs a server more in many instances is still unknown.
