@@ -28,6 +28,7 @@ type mall struct {
 	encodes   bool            // messages, which takes most of a test's time
 	rates     map[int]float64 // requests a second at each node, by function
 	started   map[int]bool
+	slowStart bool // so that only ready instances are capacity
 	work      mallWork
 }
 
@@ -167,6 +168,9 @@ func (w *mall) observe(n *mallNode, now time.Duration) plan.Observation {
 		if l := &n.locals[i]; all || n.touched[i] {
 			l.Entered, l.Serving, l.Live, l.Limit = uint64(n.entered[i]), l.Copy == plan.Whole, l.Ready, l.Rights
 			l.Capacity, l.Ceiling = l.Limit*btoi(l.Serving), new(l.Live+free)
+			if w.slowStart {
+				l.Capacity, l.StartTime = l.Ready, 300*time.Millisecond
+			}
 			seen.Functions = append(seen.Functions, *l)
 		}
 	}
@@ -370,5 +374,27 @@ func TestChangesToIdleFunctionsOutliveLostAndLateMessages(t *testing.T) {
 	w.checkAtRest(t)
 	if resends == 0 {
 		t.Error("no table was asked for again")
+	}
+}
+
+func TestLoneRequestInASiteWithoutTheImageSoonStartsAnInstanceWhereItIs(t *testing.T) {
+	w := newMall(1)
+	w.slowStart = true
+	for name, n := range w.nodes { // site c has the most room
+		n.taken = btoi(name[0] != 'c')
+	}
+	w.functions[0].Quota, w.functions[0].Minted = 10, 10
+	asked := w.nodes["c1"]
+	asked.locals[0].Rights += 2
+	w.run(5 * time.Second)
+
+	asked.entered[0], asked.touched[0] = 1, true
+	asked.Wake(w.now - asked.born)
+	w.run(tuning.RightsPatience / 2)
+	if ready := w.ready(0); ready != 1 {
+		t.Errorf("%d instances have started, want 1", ready)
+	}
+	if copies := w.total(0, func(l plan.Local) int { return btoi(l.Copy == plan.Whole) }); copies != 2 {
+		t.Errorf("%d nodes have the image, want only the 2 that had it", copies)
 	}
 }

@@ -60,7 +60,7 @@ func (c *census) divideFloor(hold plan.Hold) {
 			return min(s.Want, usable(s)) * btoi(s.Useful > 0 && (!overdue || s.Spendable > 0)), s.Want
 		},
 		func(s *counted) (int, int) { return min(s.Live, s.Rights, s.Room), s.Room },
-		func(s *counted) (int, int) { return min(usable(s), s.Spendable) * btoi(overdue), s.Room },
+		func(s *counted) (int, int) { return min(usable(s), s.Spendable) * btoi(overdue || standIn), s.Room },
 		func(s *counted) (int, int) { return s.Spendable * btoi(overdue), s.Room },
 		func(s *counted) (int, int) { return usable(s) * btoi(stuck), s.Room },
 		func(s *counted) (int, int) { return s.Room - s.Contested, s.Room - s.Contested },
@@ -92,7 +92,10 @@ func (c *census) needsStandIn() bool {
 	if c.unservedSince == 0 || slices.ContainsFunc(c.counted, func(s *counted) bool { return len(s.Serving)+len(s.Arriving)+s.Live > 0 }) {
 		c.unservedSince = c.Now
 	}
-	c.standIn = c.standIn || c.Now > c.unservedSince+tuning.RightsPatience*time.Duration(btoi(c.counted[at].Room > 0))
+	// Rights are worth waiting for only if the site could use them.
+	s := c.counted[at]
+	couldStart := s.Room > 0 && (s.Copy != plan.None || s.Outdated || c.imports[s.name] != nil)
+	c.standIn = c.standIn || c.Now > c.unservedSince+tuning.RightsPatience*time.Duration(btoi(couldStart))
 	return c.standIn
 }
 
