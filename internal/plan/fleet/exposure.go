@@ -46,7 +46,7 @@ func (c *census) planMost() {
 			continue
 		}
 		share, carried := quota.SiteShare(rights, c.nodesOf(s), nodes), max(s.plan.Inflow, s.plan.Overflow)
-		if float64(rights-share) < now { // the others could not take over in any case, so hops would buy nothing
+		if float64(rights-share) < 0.75*now { // the others could not nearly take over, so hops would buy little
 			carried += s.Entry.Once * c.calmService.Seconds()
 		}
 		s.plan.Most = max(share, expendable, int(math.Ceil(carried)), s.plan.Outlook.Floor, s.staged)

@@ -83,3 +83,11 @@ func TestHoldersShouldSufficeWithoutAnyOneSite(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainsBusiestSiteStaysAtItsShareWhileTheOthersCouldNearlyTakeOver(t *testing.T) {
+	for busy, want := range map[float64]int{22: 20, 32: 32} {
+		if got := planSites(callsAnother, selling(busy, 20), selling(1, 20))[0].Most; got != want {
+			t.Errorf("with %v busy instances and half of 40 rights, a site may plan for %d, want %d", busy, got, want)
+		}
+	}
+}
