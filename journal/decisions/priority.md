@@ -38,7 +38,16 @@ at 50 requests a second in each of two sites, 15 instances made way in 26 s and 
 Taking a lower priority's room where the image is, though other nodes are free, took the checkout's mean loss in a simulated `shop-16` with evicted images from 1.05% to 0.44% (six seeds).
 With standby, the whole pass made no difference to `shop-16` or `shop-faults-16`, which are not short of room.
 
-With real processes on a 32-vCPU EPYC, an early build lost no checkout, and 60% of browsing. With equal priorities it lost none and 47%. One run each.
+With real processes on a 32-vCPU EPYC, at 522068ad. Every run was valid and kept the promises. The code before the pass was only simulated.
+
+| Seed | Checkouts lost, of about 120,000 | Their p99, ms | Browsing lost, % |
+|---|---|---|---|
+| 77301 | 0 | 22 | 57.6 |
+| 77302 | 0 | 15 | 56.8 |
+| 77303 | 0 | 15 | 56.4 |
+| 77304 | 0 | 17 | 57.5 |
+| 77305 | 0 | 15 | 58.0 |
+| 77306, with equal priorities | 0 | 51 | 47.6 |
 
 ## Functions that are slow to end
 
@@ -65,7 +74,8 @@ Two real nodes on three quiet cores of a Xeon, Node.js replicas. A report of 50 
 | and its starts not yielding | 9, 5 |
 | No report, one run | 0 |
 
-What is left is lost in the ramp, while replicas start on full cores. The checkout also overshoots, to 10 instances where 2 would do. The simulator has no weights.
+What is left is lost in the ramp, while replicas start on full cores. The checkout also overshoots, to 10 instances where 2 would do. The simulator has no weights,
+and no real `shop-16` was run with and without them. They did not save its checkout on a starved machine.
 
 ## Links
 
