@@ -53,7 +53,19 @@ The margin is thinner with the [measured costs](../measurements/reports/fleet/co
 | **Only its share** | 0.114, 0.129 | 0.58, 0.74 |
 | `--policy prestarted`, at 20% more instance-seconds | 0.104, 0.129 | 0.62, 0.89 |
 
-As built, a site also gets its own load if the others could not take over in any case.
+As built, a site also gets its own load if the others could not nearly take over.
+
+**That result did not last.** With these costs `pricing` keeps about 25 instances busy, and 25 to 27 of its rights survive. So small changes decide it:
+
+| Checkout lost, % | Seed 101 | 102 |
+|---|---|---|
+| d173d62c | 0.72 | 0.52 |
+| 927bc042 | 0.64 | 3.36 |
+| 9339b7cd | 1.68 | 4.69 |
+| The same without 3ef101cb's rule for rights | 1.19 | 3.60 |
+
+We did not find whether a commit is at fault, or only moved the chances. The busiest site still held one right over its share, which is the
+margin that keeps noise from moving rights. Taking that away is the next thing to try.
 
 ## What failed
 

@@ -52,7 +52,7 @@ holders in each site of `shop-32`. We did not measure this by itself, and the fa
 
 `shop-32` took 96 to 110 s of the 120 allowed. Memory was full after 45 s, and the disks set the pace: 100 MB/s of image is only about
 60 MB/s on a link. Paced by compressed bytes it takes 63 to 73 s. With the costs of rented machines it still took 130 s, since a third of their
-links fell below the 400 MB/s at which a node was taken not to notice a copy. At 300 MB/s it takes 80 s at most.
+links fell below the 400 MB/s at which a node was taken not to notice a copy. At 300 MB/s it takes 84 s at most.
 
 ## Results
 
@@ -66,6 +66,8 @@ Just before 30458dd0, from seed 101. Lost, in per cent: mean, worst.
 | `--policy random` | 10 | 0.000, 0.004 | | 0.02 |
 | `shop-16 --costs one-machine` | 10 | 0.070, 0.578 | | 2.73 |
 | `--policy random` | 10 | 0.275, 2.088 | | 7.67 |
+
+At f7f22a4c, from seed 121, the three scenarios lost only what was in flight (four, five and five seeds).
 
 `random` keeps all the rules but the first. **On shared cores the limits are missed on some seeds.** In those that we traced, three or four copies
 at full speed ran at once. At 8162416a, one of six seeds of `shop-faults-16` still lost 2.1% of its checkouts there.
