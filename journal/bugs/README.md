@@ -377,3 +377,6 @@ Those that are still open are the [known issues](../../docs/known-issues.md). [p
 - [Slow links](bug-copies-overflow-a-slow-link.md): copies overflowed a slow link's queue
 - [A test of orphans](bug-test-of-orphans-wants-instant-news.md): it wanted the news of a death to take no time
 - [Shares](bug-another-sites-lanes-in-a-share.md): another site's free lanes let one address take a node
+- [HAProxy](bug-haproxy-ends-cut-streams-cleanly.md): behind it, an aborted stream ended cleanly
+- [A simulated dead site](bug-sim-dead-site-buyers.md): its buyers fell on a few nodes
+- [Standby beyond memory](standby-beyond-memory.md): a node with little memory was sent images without end

@@ -83,6 +83,24 @@ Read these first, in this order.
 - [cheap-copies](cheap-copies.md): what a copy costs, pass by pass
 - [round-trips](round-trips.md): slow start and handshakes in a burst
 
+## The whole shop
+
+- [node-rules](node-rules.md): the node's and the pool's rules, written once for the product and the simulator
+- [idle-functions](idle-functions.md): reporting, planning and probing only what is active or has changed
+- [priority](priority.md): one pass that allots room, memory and cores
+- [calls](calls.md): what a call carries, and how the node knows whose it is
+- [fan-out](fan-out.md): scaling and routing a chain of calls
+- [lost-site](lost-site.md): keeping rights and instances where they survive
+- [shop-placement](shop-placement.md): where a shop's images and clones go
+- [crowded-nodes](crowded-nodes.md): what a node costs on a crowded machine
+
+## Streams
+
+- [streams-at-the-edge](streams-at-the-edge.md): from the client to the pool, and HTTP/2
+- [streams-to-the-program](streams-to-the-program.md): one exchange type, and when an answer counts as whole
+- [streams-and-lanes](streams-and-lanes.md): what `concurrency` means for streams
+- [own-server-and-mesh](own-server-and-mesh.md): our HTTP/1 server and our mesh, each against the library
+
 ## Beyond the main job
 
 - [revisions](revisions.md): splits, rollbacks and known on-sales
@@ -114,6 +132,8 @@ Read these first, in this order.
 
 - [checker](checker.md): judging the promises without trusting the nodes
 - [simulator](simulator.md): what it models, and how far it is off
+- [simulated-shop](simulated-shop.md): 800 nodes and sixteen functions in ten minutes
+- [scoring-calls](scoring-calls.md): judging a called function through its callers
 - [rivals](rivals.md): giving each its best honest shot
 - [link-model](link-model.md): a network for one machine
 - [load-generator](load-generator.md): load that costs little and is never sent twice

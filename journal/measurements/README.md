@@ -2,6 +2,7 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
+- [shop-on-one-machine](shop-on-one-machine.md): twelve functions on 16 nodes that share 32 cores
 - [servers-on-sale](servers-on-sale.md): Node.js and Java in the on-sale, with and without payments
 - [reprice](reprice.md): new prices before the ramp and at the peak
 - [burst-on-machines-0.3](burst-on-machines-0.3.md): the burst on 32 machines, in turn with 0.2
@@ -14,6 +15,7 @@ These figures are of the commits that each page names. [docs/performance.md](../
 
 ## Checks and other runs
 
+- [shop-and-streams-tried](shop-and-streams-tried.md): calls, priority, streams and an upgrade, tried from the documents
 - [real-machines](real-machines.md): what broke at each size of fleet
 - [two-cores](two-cores.md): the README on a small machine
 - [hunt-servers-java-ruby](hunt-servers-java-ruby.md): servers in Java, Ruby, PHP, Perl and Go, as replicas and as clones
