@@ -12,6 +12,7 @@ import (
 // The lead brings a site only as many rights as a hold asks of it. Demand on
 // other nodes must then do without, however much of it there is.
 func TestNamedNodesGetRightsThatDemandUses(t *testing.T) {
+	t.Parallel()
 	for _, named := range [][]string{{"a0"}, {"a1"}, {"b1"}, {"a0", "a1"}, {"a1", "b0"}} {
 		for _, rate := range []float64{0, 50, 500, 1000, 3000, 10000} {
 			nameUnderLoad(t, named, rate, rate, "")

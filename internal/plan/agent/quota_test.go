@@ -46,6 +46,7 @@ func toyFleetOf(t *testing.T, sites, holders string, quota int) *toyFleet {
 // When a voter freezes, each node waits for the ledger for a time of its own. An
 // order may then be repeated just as it has been done, or be changed before it has begun.
 func TestSomeInstanceRunsThroughoutTheLoweringOfAQuota(t *testing.T) {
+	t.Parallel()
 	for _, lowered := range []int{1, 2} {
 		for lag := 300 * time.Millisecond; lag < 2*time.Second; lag += 40 * time.Millisecond {
 			lowerWhileTheLedgerLags(t, lowered, lag, 0)

@@ -69,6 +69,7 @@ func (w *toyFleet) results(id string) (reasons []string) {
 }
 
 func TestAutomaticScaleOutHasOneResultThoughItsPlannerDies(t *testing.T) {
+	t.Parallel()
 	for _, sites := range [][]string{{"3", "3"}, {"2", "1"}, {"2", "2", "2"}, {"2", "2", "2", "2", "2"}} {
 		for _, planner := range []string{"a0", "b0"} {
 			for _, after := range []time.Duration{0, 5 * time.Millisecond, 100 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second, 19 * time.Second} {
