@@ -380,3 +380,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). [p
 - [HAProxy](bug-haproxy-ends-cut-streams-cleanly.md): behind it, an aborted stream ended cleanly
 - [A simulated dead site](bug-sim-dead-site-buyers.md): its buyers fell on a few nodes
 - [Standby beyond memory](standby-beyond-memory.md): a node with little memory was sent images without end
+- [A late repair](bug-repair-a-tick-late.md): a lost copy was noticed a tick late

@@ -54,6 +54,16 @@ func TestDiskCachesServeWhenNoMemoryAndNoStoredCopyIsLeft(t *testing.T) {
 	buyers := tr.Offer(checkout, 50, caching...)
 	buyers.AwaitGood(100)
 	buyers.StopLossless()
+	clustertest.Eventually(t, func() error {
+		rebuilt := slices.DeleteFunc(tr.Names(), func(node string) bool {
+			_, err := os.Stat(filepath.Join(tr.Node(node).Dir(), "snapshots", fn.Snapshot+".snap"))
+			return err != nil
+		})
+		if len(rebuilt) < 2 {
+			return fmt.Errorf("only %v have a stored copy", rebuilt)
+		}
+		return nil
+	})
 }
 
 func TestRottenDiskCacheServesNoWrongAnswerAndIsMadeAgain(t *testing.T) {

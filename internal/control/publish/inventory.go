@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // An inventory is the sound copies that a node had when it was asked. One answers for all of that node's snapshots.
@@ -19,7 +20,8 @@ type inventory struct {
 
 // inventories keeps each node's latest, and has at most one question open to each.
 type inventories struct {
-	ask func(node string) ([]snapshot.ID, error)
+	ask    func(node string) ([]snapshot.ID, error)
+	shrank chan struct{} // is nudged when a node has lost a copy
 
 	mu    sync.Mutex
 	nodes map[string]*inventoryState
@@ -70,6 +72,11 @@ func (all *inventories) fetch(node string, state *inventoryState) {
 		next.silentSince = state.latest.silentSince
 	case err != nil:
 		next.silentSince = next.askedAt
+	}
+	for id := range state.latest.copies {
+		if !next.copies[id] {
+			poll.Nudge(all.shrank)
+		}
 	}
 	close(state.asking)
 	state.latest, state.asking = next, nil

@@ -39,3 +39,16 @@ func TestOneQuestionATickCoversAllOfAPeersCopies(t *testing.T) {
 		return err
 	})
 }
+
+func TestOnlyALostCopyBringsTheNextRoundForward(t *testing.T) {
+	var has []snapshot.ID
+	all := inventories{nodes: map[string]*inventoryState{}, shrank: make(chan struct{}, 1)}
+	all.ask = func(string) ([]snapshot.ID, error) { return has, nil }
+	for i, ids := range [][]snapshot.ID{{{1}}, {{1}, {2}}, {{1}, {2}}, {{2}, {3}}} {
+		has = ids
+		all.await(t.Context(), "a1", time.Now())
+		if nudged := len(all.shrank) > 0; nudged != (i == 3) {
+			t.Errorf("after inventory %d, nudged is %v", i, nudged)
+		}
+	}
+}

@@ -121,6 +121,7 @@ func New(config Config) *Publisher {
 	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), republishing: make(chan struct{}, republishesAtOnce)}
 	p.warmUps.available, p.failures.last = reserve.Available, map[string]string{}
 	p.inventories.ask, p.inventories.nodes = p.askInventory, map[string]*inventoryState{}
+	p.inventories.shrank = make(chan struct{}, 1)
 	for lane := range p.moving {
 		p.moving[lane] = make(chan struct{}, 1)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A duty is a revision's snapshot that this node helps to keep.
@@ -107,7 +106,10 @@ func (p *Publisher) repair(ctx context.Context) {
 			}
 		}
 		r.askWatched()
-		if !poll.Sleep(ctx, p.timing.tick) {
+		select {
+		case <-time.After(p.timing.tick):
+		case <-p.inventories.shrank:
+		case <-ctx.Done():
 			return
 		}
 	}
