@@ -1,6 +1,6 @@
 # The shop on one machine
 
-`bench --standby on` on a 32-vCPU AMD EPYC with 128 GB, with seed 61. **Each figure is one run, and none meets the target** of 0.2% in all and 1% for each function.
+`bench --standby on` on a 32-vCPU AMD EPYC with 128 GB, with seed 61, or 7701 at 9339b7cd. **Each figure is one run, and `shop-16` misses its target** of 0.2% in all and 1% for each function.
 All were valid and kept every promise. A harness that also traced instances' CPU time made them. The runs marked * restarted the nodes of the run before, and did not deploy again.
 "Other" is CPU that none of the run's processes got, most of it withheld by the host.
 
@@ -11,17 +11,28 @@ All were valid and kept every promise. A harness that also traced instances' CPU
 | the same* | 1bb91af7 | 28.2 | 98.3 | 27.3 | 84, 127, **66** |
 | `shop-16` | 30458dd0, with [more processors](../decisions/crowded-nodes.md) | 57.5 | 93.9 | 68.7 | 100, 100, **75** |
 | `shop-half-16`* | the same | 1.8 | 12.6 | 2.3 | 97, 90, 17 |
+| `shop-16` | 9339b7cd | 54.4 | 94.5 | 66.6 | 110, 103, **67** |
+| `shop-half-16`* | 9339b7cd | **0** | 0 | 0 | 73, 73, 0 |
+| `shop-16` with 202 instances held from before the ramp, the chain at or near its quotas* | 9339b7cd | 9.7 | 39.9 | 11.9 | 119, 122, 21 |
+| `shop-16`, `--policy random`* | 9339b7cd | 53.1 | 93.1 | 57.4 | 106, 117, **45** |
 
-The two runs with a fifth of the cores withheld say little about the code. `shop-faults-16`, `--policy random` and `--policy replicas` have no real run.
+Runs with a seventh of the cores or more withheld cannot be compared with the rest. So the latest code has no run of `shop-16` on a quiet host. With about as much withheld, it lost twice what 1bb91af7 did.
+
+**Not measured:**
+
+- `--policy prestarted` puts every image on every node, which comes to about 120 GB with the reserves, and was not run. The held instances stand in for it. A variant with no staging and no memory limit had not ended
+  after 14 minutes, for a reason that is not known.
+- `--policy replicas` failed to deploy the checkout: its sample's call of `pricing` got 429. Probably that is because the lab keeps no replica, and starting one takes longer than the caller's `timeout`.
+- `shop-faults-16`.
 
 ## Why buyers are lost
 
 1. **`pricing` has too small a quota for this machine.** It takes one request at a time, and holds it while it calls `rates`. The quota of 15 supposes 6 ms, and carries 960 a second only up to 15.6 ms.
    A call of it takes 12 ms with the cores idle. At 77% busy all 15 instances ran and answered 550 a second, which is 27 ms each. The checkout still lost two thirds 12 s after the ramp,
-   so starting them sooner would not have helped.
+   and two fifths in the run that started them beforehand.
 2. **The machine is close to full even when nothing starts.** It used 20 to 25 cores while serving 55 to 70% of the checkouts. The Java checkout took 4 to 8 ms of CPU a request, for four HTTP calls, and `pricing` over 2.
    Copies and restores add about 5 cores during the ramp.
-3. **At half the rates, the checkout grew too slowly:** nine tenths of its loss fell in two seconds. [A fix](../decisions/crowded-nodes.md) came after this run.
+3. **At half the rates, the checkout grew too slowly:** nine tenths of its loss fell in two seconds. [A fix](../decisions/crowded-nodes.md) came after this run, as did one that lets a holder restore several at once. The next run lost nothing, but also had a quieter host.
 4. **Lower priorities pay when the checkout cannot be saved.** They weigh less on crowded cores from 69d86f00 on. `browse` lost 0.07% of the full rate before, and 2.3% of half of it after. Other changes lie between those runs.
 
 Cores at the peak of the second run, by `perf`: nodes, harness and generator 9.9, Node.js 4.4, Java 3.7, Go instances 3.1. The nodes' part is flat: gateways 2.2, requests from peers 1.8, Go's scheduler 1.1,
