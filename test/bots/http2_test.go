@@ -23,9 +23,9 @@ func headerBlock(path string) []byte {
 }
 
 // stallInHTTP2 is all that a bot says on a connection: 250 requests, of which half
-// never send their bodies, and half give their answers no window. None costs an instance any time.
-func stallInHTTP2() []byte {
-	blocks := [][]byte{headerBlock("/healthz"), headerBlock("/function/" + function + "/")}
+// never send their bodies, and half give their answers no window. Those go to the given path.
+func stallInHTTP2(unread string) []byte {
+	blocks := [][]byte{headerBlock(unread), headerBlock("/function/" + function + "/")}
 	all := bytes.NewBufferString(http2.ClientPreface)
 	frames := http2.NewFramer(all, nil)
 	_ = frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
@@ -37,9 +37,17 @@ func stallInHTTP2() []byte {
 
 // The bot asks for all of the budget in each half second.
 func TestOneAddressCannotFillAGatewayWithStalledRequestsInHTTP2(t *testing.T) {
+	sellBesideStalls(t, "/function/"+function+"/")
+}
+
+func TestOneAddressCannotFillAGatewayWithStalledHealthChecksInHTTP2(t *testing.T) {
+	sellBesideStalls(t, "/healthz")
+}
+
+func sellBesideStalls(t *testing.T, unread string) {
 	adjust := func(fn *manifest.Function) { fn.Quota, fn.Min, fn.Deadline = 8, 8, buyersPatience }
 	doors := openSale(t, direct, adjust, "--client-memory-mb=28")[:1]
-	stall := stallInHTTP2()
+	stall := stallInHTTP2(unread)
 	every(t, 125*time.Millisecond, 200, func(ctx context.Context) {
 		if c, err := connect(doors[0], botAt(0)); err == nil {
 			defer c.Close()
