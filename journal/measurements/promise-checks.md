@@ -191,6 +191,58 @@ With 73 MB cached a node then received 12 MB, and 98 MB once its cache was delet
 Not checked here: scaling by idle cores, how many bytes a patch saves or that one was used, a disk that hangs, that functions share no chunk, Tomcat, Jetty's asynchronous requests,
 database sessions under `concurrency`, and the limits on outbound connections.
 
+## Calls, private functions, streams and priority
+
+The checker gained 16 promises and five scenarios, which makes 64.
+
+| | | Scenarios |
+|---|---|---|
+| P103 to P106 | A call gets its own callee's answer or an explicit error, in time, and runs at most once. Its caller, depth, priority, time and trace are true | `calls`, also as replicas |
+| P107 to P109 | No gateway reaches a private function, and no call an unlisted one. Cycles and late calls end in an error | the same |
+| P110 to P112 | A stream has its own bytes, in order. One that is cut never ends cleanly, for its client or for an upload's server | `streams`, also as replicas |
+| P113, P114 | A client that leaves cancels its stream. Streams get their grace at a release | the same |
+| P115 to P118 | A higher priority and its callees get room, but never a minimum's. An instance that makes way loses no request. Equals share | `priority` |
+
+`calls` has chains of up to four Node.js servers and Go functions. `streams` has downloads, events, trailers, uploads, two-way HTTP/2 and WebSockets, in HTTP/1.0, 1.1 and 2,
+some through a call, and compares every byte. Both pass a release, killed instances, a killed site, a frozen, a killed and a stopped node, and two cuts.
+All runs but the last shared the machine with builds and tests: the first two on 20 cores, and the others on 32. Counts of requests leave out the chains and streams.
+
+| Commit | Scenarios | Seed | Load | Verdict |
+|---|---|---|---|---|
+| 165ee26c | `calls`, `streams`, `priority` | 27030002 | about 50 to 150 | **failed:** `streams` **broke P114** in 5 of 547 streams. The rest held; in all 42,308 requests and 21 faults |
+| 6cd0fc47 | `faults`, `kept`, `lanes`, `latewrites`, `release`, `drains`, `streams-replicas` | 27030004 | about 40 to 190 | **failed:** `kept` and `faults` each **broke P21** with one request (below). The rest held; in all 200,540 requests and 51 faults |
+| d14f7f8a | all 64, three at a time | 27030106 | 6 to 414, median 60 | **failed** by the new judge's own error: `streams` **broke P23** once (below). The other 63 held; in all 866,574 requests, 31,382 chains and streams, 467 faults and 1,713 commands, with no wrong answer. All finished, and the judge noticed all 1,063 spoilt records. P52 and P70 were not exercised |
+| d14f7f8a | `streams`, with that error corrected | 27030106 | about 8 | held: 9,009 requests and 8 faults |
+
+**P114 was the product's fault.** A node whose rights were all in use cut a retired instance's streams as soon as it wanted one more instance, although the function had seven or eight others.
+Those streams were 0.2 to 4.4 s old, and were owed 30 s. 0923afe2 fixed it, and the whole run had no such cut in 446 cases. The seed that had failed was not run again.
+
+**P21 in `kept` was an outdated check.** The handler had flushed a head with no length when its instance was killed, and the client got a reset, as [streams](../../docs/streams.md) now do.
+For such answers alone, P22 now bounds the head, and P21 accepts a reset after it if the instance, its node or the hop was harmed.
+
+**P21 in `faults` is not explained for certain.** A request got an EOF after 4 ms from an unharmed gateway, and did not run. About 10.1 s earlier the checker's open requests there had risen to 65, from a
+recent peak of 36. That fits a connection that was opened and never used, which a gateway closes after 10 s, as c10dbb62 does. The check is unchanged, and now records how long a connection had been idle. It did not recur.
+
+**P23 was an omission in the new judge.** An upload whose gateway was frozen for 13 s got the documented 408 `request_timeout`, and did not run. The judge now accepts that, only for an upload to a frozen gateway.
+Neither change to the judge has had a second reading.
+
+P22 and P63, which were open, held in the whole run. Its load was lower than where they broke, so that does not show them fixed.
+
+Not checked here: where calls are placed, their canaries, the order of queues, fan-out, gRPC's own framing and codes, streams over TLS or through HAProxy, `idle_timeout`, the memory of streams,
+their grace at a drain, and priority for memory, cores, links or long requests.
+
+### Tests that changed
+
+Each test, checker and measured example that lost lines from 52c1c829 to d14f7f8a was read. No test of 52c1c829 is weaker, beyond the documented end of 501 for streams and of a stated length for flushed answers.
+The three checkouts are no lighter than at c10dbb62. Four newer tests were eased:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestOneAddressCannotFillAGatewayWithStalledRequestsInHTTP2` | 679293e2: after a failure under load, the bot's unread answers come from `/healthz` | **Not as strict,** since the bot no longer runs the function. At d14f7f8a the old workload passed 10 times of 10 on a quiet machine, and lost no buyer |
+| `TestCrowdedFleetsComeToAFairRest` | Two equals must keep a third of the room, and not a half | **Not as strict.** With a half, seeds 6, 10, 20, 24 and 29 of 30 fail: a higher priority whose load is a quarter of the room keeps 54 to 69% of it. No promise sets a half |
+| `TestNoStreamEndsCleanlyWhenItsInstanceOrANodeGoes` | 986f66b7: behind HAProxy, HTTP/1.0 gets 501 or a whole answer, and a WebSocket may be closed and not reset | Sound. The first is a change of the product, and the WebSocket must still get no closing frame |
+| `TestCheckoutGetsRoomThatAReportHasFilled` | 522068ad: the report takes 300 ms, and not 1 s | Sound. It still fills the room, and no assertion changed |
+
 ## The quota
 
 In both records each extra process appeared within 10 ms after a real instance on the same node, and ended before that one was ready. The nodes' events show four instances.
@@ -238,5 +290,5 @@ At 1d3f474, with seed 271203 on 16 cores, the soak passed: 287,972 orders audite
 
 ## What it does not check
 
-P52, a manifest's `priority`, is not built. A kill drops no unsynced write, so a loss of power is not tested.
+P115 to P118 stand for P52, a manifest's `priority`. A kill drops no unsynced write, so a loss of power is not tested.
 Standby memory, automatic scale-outs and most counts of slots are the nodes' own word. "Held" means only that no breach was seen.
