@@ -205,14 +205,15 @@ The checker gained 16 promises and five scenarios, which makes 64.
 
 `calls` has chains of up to four Node.js servers and Go functions. `streams` has downloads, events, trailers, uploads, two-way HTTP/2 and WebSockets, in HTTP/1.0, 1.1 and 2,
 some through a call, and compares every byte. Both pass a release, killed instances, a killed site, a frozen, a killed and a stopped node, and two cuts.
-All runs but the last shared the machine with builds and tests: the first two on 20 cores, and the others on 32. Counts of requests leave out the chains and streams.
+The first three runs shared the machine with builds and tests. The first two had 20 cores, and the others 32. Counts of requests leave out the chains and streams.
 
 | Commit | Scenarios | Seed | Load | Verdict |
 |---|---|---|---|---|
 | 165ee26c | `calls`, `streams`, `priority` | 27030002 | about 50 to 150 | **failed:** `streams` **broke P114** in 5 of 547 streams. The rest held; in all 42,308 requests and 21 faults |
 | 6cd0fc47 | `faults`, `kept`, `lanes`, `latewrites`, `release`, `drains`, `streams-replicas` | 27030004 | about 40 to 190 | **failed:** `kept` and `faults` each **broke P21** with one request (below). The rest held; in all 200,540 requests and 51 faults |
 | d14f7f8a | all 64, three at a time | 27030106 | 6 to 414, median 60 | **failed** by the new judge's own error: `streams` **broke P23** once (below). The other 63 held; in all 866,574 requests, 31,382 chains and streams, 467 faults and 1,713 commands, with no wrong answer. All finished, and the judge noticed all 1,063 spoilt records. P52 and P70 were not exercised |
-| d14f7f8a | `streams`, with that error corrected | 27030106 | about 8 | held: 9,009 requests and 8 faults |
+| d14f7f8a | `streams`, with that error corrected | 27030106 | about 8 | held: 9,009 requests and 8 faults. The 408 came again |
+| 3d613525, after a change to repairs | `disks`, `stored`, `caches`, `onesite`, `retire` | 27030208 | about 16 | held: 12,948 requests and 37 faults |
 
 **P114 was the product's fault.** A node whose rights were all in use cut a retired instance's streams as soon as it wanted one more instance, although the function had seven or eight others.
 Those streams were 0.2 to 4.4 s old, and were owed 30 s. 0923afe2 fixed it, and the whole run had no such cut in 446 cases. The seed that had failed was not run again.
@@ -238,10 +239,12 @@ The three checkouts are no lighter than at c10dbb62. Four newer tests were eased
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestOneAddressCannotFillAGatewayWithStalledRequestsInHTTP2` | 679293e2: after a failure under load, the bot's unread answers come from `/healthz` | **Not as strict,** since the bot no longer runs the function. At d14f7f8a the old workload passed 10 times of 10 on a quiet machine, and lost no buyer |
+| `TestOneAddressCannotFillAGatewayWithStalledRequestsInHTTP2` | 679293e2: after a failure under load, the bot's unread answers come from `/healthz` | **Not as strict,** since the bot no longer runs the function. At d14f7f8a the old workload passed 10 times of 10 on a quiet machine, and lost no buyer. It has since been restored, beside the lighter one |
 | `TestCrowdedFleetsComeToAFairRest` | Two equals must keep a third of the room, and not a half | **Not as strict.** With a half, seeds 6, 10, 20, 24 and 29 of 30 fail: a higher priority whose load is a quarter of the room keeps 54 to 69% of it. No promise sets a half |
 | `TestNoStreamEndsCleanlyWhenItsInstanceOrANodeGoes` | 986f66b7: behind HAProxy, HTTP/1.0 gets 501 or a whole answer, and a WebSocket may be closed and not reset | Sound. The first is a change of the product, and the WebSocket must still get no closing frame |
 | `TestCheckoutGetsRoomThatAReportHasFilled` | 522068ad: the report takes 300 ms, and not 1 s | Sound. It still fills the room, and no assertion changed |
+
+Later, 86087778 made `TestDiskCachesServeWhenNoMemoryAndNoStoredCopyIsLeft` [wait for the repair](../bugs/bug-repair-a-tick-late.md). That is sound: it still wants two sound copies, and loses only an accidental limit of about 2.4 s.
 
 ## The quota
 
