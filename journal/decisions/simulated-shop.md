@@ -63,3 +63,8 @@ with its own seed:
 
 This is one seed, on modelled nodes with eight cores each. It says little about crowded machines: a real `shop-16` on one
 machine, somewhat earlier, lost 7.2%.
+
+## Four new seeds
+
+At fddb486e, side by side on a quiet 32-vCPU EPYC, seeds 21261 to 21264 each took 170 to 175 s and 1.9 GB. They lost 0.080, 0.070, 0.073 and 0.075% in all.
+The checkout lost most: 0.37, 0.32, 0.31 and 0.27%.

@@ -295,3 +295,5 @@ At 1d3f474, with seed 271203 on 16 cores, the soak passed: 287,972 orders audite
 
 P115 to P118 stand for P52, a manifest's `priority`. A kill drops no unsynced write, so a loss of power is not tested.
 Standby memory, automatic scale-outs and most counts of slots are the nodes' own word. "Held" means only that no breach was seen.
+
+At 969e48b5, `calls`, `streams` and `priority` held on seed 27030310, with 37,853 requests and 21 faults.

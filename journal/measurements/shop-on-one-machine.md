@@ -16,7 +16,7 @@ All were valid and kept every promise. A harness that also traced instances' CPU
 | `shop-16` with 202 instances held from before the ramp, the chain at or near its quotas* | 9339b7cd | 9.7 | 39.9 | 11.9 | 119, 122, 21 |
 | `shop-16`, `--policy random`* | 9339b7cd | 53.1 | 93.1 | 57.4 | 106, 117, **45** |
 
-Runs with a seventh of the cores or more withheld cannot be compared with the rest. So the latest code has no run of `shop-16` on a quiet host. With about as much withheld, it lost twice what 1bb91af7 did.
+Runs with a seventh of the cores or more withheld cannot be compared with the rest. With about as much withheld, 9339b7cd lost twice what 1bb91af7 did.
 
 **Not measured:**
 
@@ -39,3 +39,19 @@ Cores at the peak of the second run, by `perf`: nodes, harness and generator 9.9
 planning 0.6, the link model 0.5. The harness and its questions took 0.7.
 
 **A wrong guess** was that one hot spot would explain the nodes' 1 ms for each request, which is twice what they take in `onsale-16`. Why an answer costs a server more in many instances is still unknown.
+
+## With and without the priorities' weights
+
+`shop-16` at fddb486e, in the order run. "Without" sets `pool.Allowance.Lightness` to 1 throughout. Losses are in per cent.
+
+| Seed | Weights | In all | Checkout | Worst other | Nodes' CPU seconds | Other |
+|---|---|---|---|---|---|---|
+| 21251 | with | 16.7 | 39.9 | 16.4 | 127 | 7 |
+| 21251 | without | 2.3 | 21.4 | 0.03 | 99 | 1 |
+| 21252 | without | 3.7 | 31.8 | 1.3 | 106 | 4 |
+
+A fourth run, with weights, was ended before its report. It was losing about 39% while two cores were withheld.
+The first run also had the machine's untouched memory, so the weights' part in the gap is not established. They did not save the checkout, which is their purpose.
+They stay until that is repeated, with `two-tenants-16` beside it.
+
+On the same machine and commit, `onsale-16 --standby on` lost nothing in three pairs in turn with 52c1c829 (seeds 21171 to 21173). The p99 was 10.2, 15.0 and 9.9 ms, against 10.7, 16.1 and 10.0.
