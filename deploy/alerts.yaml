@@ -20,7 +20,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.function }} has no quota left for a spike"
-          description: Raise the manifest's quota, and deploy.
+          description: Raise it with `forktree set FUNCTION --quota N`.
       - alert: ForktreeScaleOutsFail
         expr: sum by (function, site) (increase(forktree_scale_outs_total{outcome="failed"}[10m])) > 3
         labels: {severity: warning}

@@ -28,10 +28,12 @@ type summary struct {
 	ByNode      map[string]int    `json:"instances_by_node"`
 	Readiness   json.RawMessage   `json:"readiness"` // as in status
 	Requests    requestCounts     `json:"requests"`
-	URLs        []string          `json:"urls"` // one in each site, at a node that answers
-	Manifest    manifest.Function `json:"manifest"`
+	URLs        []string          `json:"urls"`               // one in each site, at a node that answers
+	Manifest    manifest.Function `json:"manifest"`           // with the values in force
+	Declared    map[string]int32  `json:"declared,omitempty"` // the manifest's own, where `forktree set` has replaced them
+	Minted      int32             `json:"minted"`             // rights to run an instance; above the quota until a lowered one holds
 
-	readiness string
+	readiness, lowering string
 }
 
 // requestCounts run from each node's start.
@@ -44,7 +46,7 @@ type requestCounts struct {
 func summarize(status *apiv1.StatusResponse, fn *apiv1.Function) (summary, error) {
 	s := summary{
 		Name: fn.Name, Snapshot: fn.Snapshot, MemoryBytes: memoryOf(fn), WireBytes: fn.WireBytes,
-		StoredOn: fn.StoredOn, ByNode: map[string]int{},
+		StoredOn: fn.StoredOn, ByNode: map[string]int{}, Declared: fn.Declared, Minted: fn.Minted, lowering: describeLowering(fn),
 	}
 	answers := map[string]bool{}
 	for _, node := range status.Nodes {
@@ -195,7 +197,15 @@ func (s summary) print(w io.Writer) error {
 	row("Snapshot", "%s (%s), %s of memory, %s on the wire, stored on %s", shortID(s.Snapshot), fn.Runtime,
 		megabytes(s.MemoryBytes), megabytes(s.WireBytes), strings.Join(s.StoredOn, " and "))
 	row("Image", "%s", fn.Image)
-	row("Instances", "%d ready and %d starting, on %s; min %d, quota %d", s.Ready, s.Starting, count(len(s.ByNode), "node"), fn.Min, fn.Quota)
+	row("Instances", "%d ready and %d starting, on %s; %s", s.Ready, s.Starting, count(len(s.ByNode), "node"),
+		describeSettings(fn, s.Declared, manifest.KeyMin, manifest.KeyQuota))
+	row("Note", "%s", s.lowering)
+	row("Priority", "%s", describeSetting(fn, s.Declared, manifest.KeyPriority))
+	if fn.SpeaksH2C() {
+		row("Protocol", "%s", manifest.ProtocolH2C)
+	} else if fn.Runtime == manifest.RuntimeProcess {
+		row("Protocol", "%s", manifest.ProtocolHTTP1)
+	}
 	row("If a sale opened", "%s", s.readiness)
 	row("Requests", "%d answered, %d refused and %d failed since the nodes started", s.Requests.Answered, s.Requests.Refused, s.Requests.Failed)
 	row("Times", "deadline %v, timeout %v, idle %v", fn.Deadline, fn.Timeout, fn.Idle)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -135,10 +136,14 @@ func printFunctions(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	table := newTable(w)
 	defer table.Flush()
-	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tQUOTA\tIN MEMORY\tCACHED\tSTORED ON")
+	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tQUOTA\tMIN\tPRIORITY\tIN MEMORY\tCACHED\tSTORED ON")
 	for _, fn := range status.Functions {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n", fn.Name, shortID(fn.Snapshot), megabytes(memoryOf(fn)),
-			instances[fn.Name], fn.Quota, inMemory[fn.Snapshot], cached[fn.Snapshot], strings.Join(fn.StoredOn, ", "))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t", fn.Name, shortID(fn.Snapshot), megabytes(memoryOf(fn)), instances[fn.Name])
+		spec := specOf(fn)
+		for _, key := range manifest.SettableKeys {
+			fmt.Fprint(table, describeSetting(spec, fn.Declared, key), "\t")
+		}
+		fmt.Fprintf(table, "%d\t%d\t%s\n", inMemory[fn.Snapshot], cached[fn.Snapshot], strings.Join(fn.StoredOn, ", "))
 	}
 }
 
@@ -181,6 +186,11 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 		}
 		if reason := node.Depot.GetLazyUnsupported(); reason != "" {
 			fmt.Fprintf(w, "%s makes only full forks: %s\n", node.Name, reason)
+		}
+	}
+	for _, fn := range status.Functions {
+		if lowering := describeLowering(fn); lowering != "" {
+			fmt.Fprintf(w, "%s: %s.\n", fn.Name, lowering)
 		}
 	}
 	for _, rights := range status.Stranded {

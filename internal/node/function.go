@@ -139,7 +139,7 @@ func (l *loop) deploy(f *function, record catalog.Function) {
 	change := f.changeTo(record, main, canary)
 	f.record, f.main, f.canary = record, main, canary
 	f.rules.Deploy(l.now(), next, change)
-	if change.Revised {
+	if change.Revised || change.Adjusted {
 		f.front.SetSpec(spec)
 	}
 }
@@ -155,6 +155,7 @@ func (f *function) changeTo(next catalog.Function, main, canary *revision) rules
 		Revised:    next.Generation != old.Generation || next.Main != old.Main || next.Canary != old.Canary || published || canaryRenewed,
 		Replaced:   published && main.id != f.main.id,
 		Redirected: next.Redirections != old.Redirections || next.Canary != old.Canary || next.Generation < old.Generation,
+		Adjusted:   next.Spec.Quota != old.Spec.Quota || next.Spec.Min != old.Spec.Min || next.Spec.Priority != old.Spec.Priority,
 	}
 }
 

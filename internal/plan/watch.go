@@ -51,7 +51,7 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	case seen && confirmed >= wanted:
 		end.Ready = confirmed
 	case seen && confirmed >= w.Quota:
-		end.Failure = fmt.Sprintf("the function's quota is %d; raise it in the manifest and deploy again", w.Quota)
+		end.Failure = fmt.Sprintf("the function's quota is %d; raise it with `forktree set FUNCTION --quota N`", w.Quota)
 	case o.FleetReady >= min(wanted, w.Quota) && now < w.Deadline:
 		return end, false // their nodes will soon confirm them, or be missed
 	case o.HoldOrder > w.Hold.Order && !w.Stands:
@@ -63,7 +63,8 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	case full && o.FleetHeld < min(wanted, w.Quota):
 		end.Failure = fmt.Sprintf("%d of the quota's %d rights are stranded on unreachable nodes; bring those back, or remove them", w.Quota-o.FleetHeld, w.Quota)
 	case full && o.NoSpare:
-		end.Failure = "the function's `min` uses every right within reach, so none is spare to move an instance to a named node that lacks one; raise the quota, or name no nodes"
+		end.Failure = "the function's `min` uses every right within reach, so none is spare to move an instance to a named node that lacks one; " +
+			"raise the quota with `forktree set`, or name no nodes"
 	case now < w.Deadline:
 		return end, false
 	case !seen:

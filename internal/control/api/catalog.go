@@ -115,10 +115,15 @@ func describeRevision(fn catalog.Function, number int64) *apiv1.Function {
 		base, _ := fn.BaseOf(revision)
 		before = base.Number
 	}
+	declared := map[string]int32{}
+	for key, value := range fn.Declared {
+		declared[key] = int32(value)
+	}
 	return &apiv1.Function{
 		Name: fn.Spec.Name, Snapshot: m.ID().String(), Generation: fn.Generation, StoredOn: revision.Stored,
 		Revision: int32(number), TrafficPercent: int32(revision.Percent), PatchBytes: patch.WireBytes, Before: int32(before),
 		Quota: int32(fn.Spec.Quota), Minted: int32(fn.Minted),
+		Min: int32(fn.Spec.Min), Priority: int32(fn.Spec.Priority), Declared: declared,
 		CodeBytes: m.CodeBytes, MemoryBytes: m.MemoryBytes, WireBytes: m.WireBytes, Chunks: int32(m.Chunks()),
 		ManifestJson: manifestJSON,
 	}

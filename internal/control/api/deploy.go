@@ -32,7 +32,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if err != nil {
 		return err
 	}
-	_, known := s.config.Catalog.View().Functions[fn.Name]
+	before, known := s.config.Catalog.View().Functions[fn.Name]
 	if err := s.deploys.enter("deploys"); err != nil {
 		return err
 	}
@@ -54,10 +54,11 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 		return commandError(err)
 	}
 	if !known {
-		s.awaitGateways(ctx, fn.Name)
+		s.awaitHeard(ctx, published) // so that a node that is well does not answer 404 after the deploy has returned
 	}
 	warn := runtime.Progress(progress.send).Warn
 	s.warnOfUnfit(ctx, published, warn)
+	warnOfSettings(before, published, warn)
 	warnOfShortAge(published, warn)
 	warnOfOtherLimits(s.config.Catalog.View(), fn, warn)
 	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
@@ -77,20 +78,6 @@ func (s *Server) rollout(ctx context.Context, given *apiv1.Command, percent *int
 	cmd, err := s.command(ctx, given)
 	rollout.Since = cmd.Since
 	return rollout, err
-}
-
-// awaitGateways gives every node a moment to hear of a new function, so that
-// one that is well does not answer 404 after the deploy has returned.
-func (s *Server) awaitGateways(ctx context.Context, function string) {
-	fanOut(ctx, s, s.config.Catalog.View().Members, func(ctx context.Context, node apiv1.NodeServiceClient) (bool, error) {
-		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			status, err := node.NodeStatus(ctx, &apiv1.NodeStatusRequest{Function: function})
-			if err != nil || status.Functions[function] != nil {
-				return err == nil, err
-			}
-		}
-		return false, ctx.Err()
-	})
 }
 
 // A progressStream sends every new step, and ten updates a second within one.

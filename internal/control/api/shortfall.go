@@ -124,7 +124,7 @@ func (c census) capacity(fn catalog.Function, at time.Time) (most int, why strin
 	taken := claimed.total - claimed.each[name] - yielded.total
 	others := slices.DeleteFunc(slices.Clone(claimed.names[:min(len(claimed.names), 9)]), func(other string) bool { return other == name })
 	left := max(min(free, room-taken), 0)
-	limit(left, "other functions (%s) leave it room for %d of the fleet's %d; lower their quotas, or add nodes",
+	limit(left, "other functions (%s) leave it room for %d of the fleet's %d; lower their quotas with `forktree set`, or add nodes",
 		strings.Join(others[:min(len(others), 8)], ", "), left, room)
 	return most, why
 }

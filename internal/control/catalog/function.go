@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,10 @@ type Function struct {
 
 	// Redirections counts rollbacks and changes of traffic. It tells them from releases, even for a node that skips records.
 	Redirections int `json:"redirections,omitempty"`
+
+	// Declared holds the manifest's value for each setting that an Adjustment has replaced in Spec.
+	Declared    manifest.Settings `json:"declared,omitempty"`
+	Adjustments int               `json:"adjustments,omitempty"` // counts them
 
 	Deleted   bool `json:"deleted,omitempty"`   // the record is a Tombstone; never true in a View's Functions
 	Deletions int  `json:"deletions,omitempty"` // of earlier functions of this name
@@ -162,7 +167,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 	for _, node := range stored {
 		fences = append(fences, fenceKey(node))
 	}
-	reads := append([]string{key, holdKey(spec.Name)}, fences...)
+	reads := append([]string{key, holdKey(spec.Name), settingsSubject(spec.Name)}, fences...)
 	reads = append(reads, c.View().rivalsOf(spec, rollout.Domain)...)
 	release := releaseChange(spec.Name, reads, func(r *reading) ([]clientv3.Op, error) {
 		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
@@ -178,9 +183,10 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			}
 			return []clientv3.Op{putFunction(key, next)}, nil
 		}
-		spec := spec
+		spec, declared := spec, spec
 		if rollout.Base != (snapshot.ID{}) && err == nil {
-			spec.TakeScaling(old.Spec) // only a deploy sets these, and one may have come since the refresh began
+			spec.TakeScaling(old.Spec) // a refresh leaves these alone, and they may have changed since it began
+			declared = spec.With(old.Declared)
 		}
 		view := c.View()
 		if err := errors.Join(view.CheckFormats(), view.CheckSecrets(spec), view.CheckHosts(spec), view.CheckDomain(spec, rollout.Domain)); err != nil {
@@ -188,6 +194,9 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		}
 		if rollout.Base == (snapshot.ID{}) {
 			if err := old.CheckCloning(spec); err != nil {
+				return nil, err
+			}
+			if spec, err = r.mergeDeploy(old, declared, rollout.Since); err != nil {
 				return nil, err
 			}
 		}
@@ -200,7 +209,8 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 				return nil, err
 			}
 		}
-		if next = old; old.Generation > 0 && old.Snapshot.ID() == m.ID() && encode(old.Spec) == encode(spec) && slices.Equal(old.Stored, stored) {
+		sameSpec := encode(old.Spec) == encode(spec) && maps.Equal(old.Declared, overridden(declared, spec))
+		if next = old; old.Generation > 0 && old.Snapshot.ID() == m.ID() && sameSpec && slices.Equal(old.Stored, stored) {
 			return nil, nil
 		}
 		revision := Revision{Number: old.Generation + 1, Code: old.Generation + 1, Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}
@@ -211,14 +221,12 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			revision.Code = old.Code
 		}
 		next = successor(old, revision, rollout.Percent)
+		next.Declared = overridden(declared, spec)
 		writes = append(writes, putFunction(key, next))
 		if slices.ContainsFunc(next.Spec.Hosts, func(host string) bool { return !slices.Contains(hostsBefore, host) }) {
 			writes = append(writes, put(hostClaimsKey, spec.Name))
 		}
-		if missing := next.Minted - old.Minted; missing > 0 {
-			writes = append(writes, put(parcelKey(c.self.Name, spec.Name, newID()), missing))
-		}
-		return writes, nil
+		return append(writes, c.mint(old, next)...), nil
 	})
 	if rollout.Automatic {
 		release.subjects = nil

@@ -21,7 +21,8 @@ func (c *Catalog) AddWindow(ctx context.Context, cmd Command, function string, w
 	}
 	return c.changeFunction(ctx, cmd, function, windowChange(w.ID), func(f *Function) error {
 		if w.Instances > f.Spec.Quota {
-			return fmt.Errorf("the quota of %s is %d; ask for no more, or raise it in the manifest and deploy", function, f.Spec.Quota)
+			return fmt.Errorf("the quota of %s is %d; ask for no more, or run `forktree set %[1]s --quota %[3]d`",
+				function, f.Spec.Quota, w.Instances)
 		}
 		f.Windows = slices.DeleteFunc(f.Windows, func(old calendar.Window) bool { return old.ID == w.ID || old.End.Before(past) })
 		if len(f.Windows) >= maxWindows {

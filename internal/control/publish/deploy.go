@@ -36,8 +36,12 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact r
 	if len(view.Members) < 2 {
 		return catalog.Function{}, ErrOneNode
 	}
-	if err := p.checkQuota(ctx, fn, progress); err != nil {
+	merged, err := view.Functions[fn.Name].Merged(fn)
+	if err != nil {
 		return catalog.Function{}, err
+	}
+	if err := p.checkQuota(ctx, merged, progress); err != nil {
+		return catalog.Function{}, fmt.Errorf("nothing was published, because %w", err)
 	}
 	if fn.Image != "" {
 		bundle, release, err := p.config.FetchImage(ctx, &fn, artifact, progress)

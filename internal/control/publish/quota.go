@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -28,7 +29,7 @@ func (p *Publisher) checkQuota(ctx context.Context, fn manifest.Function, progre
 	progress.Step("asking the nodes that hold rights")
 	stranded, err := p.strandedRights(ctx, fn.Name)
 	if err != nil {
-		return fmt.Errorf("nothing was published, because the ledger of rights could not be read: %w", err)
+		return fmt.Errorf("the ledger of rights could not be read: %w", err)
 	}
 	total := 0
 	for _, count := range stranded {
@@ -38,7 +39,7 @@ func (p *Publisher) checkQuota(ctx context.Context, fn manifest.Function, progre
 		return nil
 	}
 	nodes := slices.Sorted(maps.Keys(stranded))
-	return fmt.Errorf("nothing was published, because nodes that do not answer (%s) hold %d rights, and a quota of %d would leave none to serve with; "+
+	return fmt.Errorf("nodes that do not answer (%s) hold %d rights, and a quota of %d would leave none to serve with; "+
 		"keep the quota above %d, bring them back, or `forktree node remove` those that have stopped for good",
 		strings.Join(nodes[:min(len(nodes), 8)], ", "), total, fn.Quota, total)
 }
@@ -74,7 +75,7 @@ func (p *Publisher) strandedRights(ctx context.Context, function string) (map[st
 }
 
 // AwaitQuota returns a function's record once it has no more rights than its quota,
-// which a later deploy may change meanwhile. Every command that changes revisions or
+// which a later command may change meanwhile. Every command that changes revisions, settings or
 // traffic ends with it, so that none reports success while a lowered quota is exceeded.
 // known is the record as the command left it, which the view may not show yet.
 func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, progress runtime.Progress) (catalog.Function, error) {
@@ -87,8 +88,9 @@ func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, prog
 		if _, deleted := view.Deleted[name]; deleted {
 			return known, fmt.Errorf("the function was deleted before its quota had come down to %d", known.Spec.Quota)
 		}
-		// Within a generation the quota is fixed, and rights only fall.
-		if now := view.Functions[name]; now.Generation > known.Generation || now.Generation == known.Generation && now.Minted < known.Minted {
+		// Between publishes and adjustments the quota is fixed, and rights only fall.
+		now := view.Functions[name]
+		if cmp.Or(cmp.Compare(now.Generation, known.Generation), now.Adjustments-known.Adjustments, known.Minted-now.Minted) > 0 {
 			known = now
 			continue
 		}
@@ -102,12 +104,19 @@ func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, prog
 	return known, nil
 }
 
+// AwaitQuotaOf is AwaitQuota, but succeeds only if the quota that a command asked for holds.
+func (p *Publisher) AwaitQuotaOf(ctx context.Context, known catalog.Function, quota int, progress runtime.Progress) (
+	catalog.Function, error) {
+	now, err := p.AwaitQuota(ctx, known, progress)
+	if err == nil && now.Minted > quota {
+		err = fmt.Errorf("a later command raised the quota to %d before that of %d was seen to hold", now.Spec.Quota, quota)
+	}
+	return now, err
+}
+
 // awaitOwnQuota succeeds only if the quota that a revision was published with holds.
 func (p *Publisher) awaitOwnQuota(ctx context.Context, published catalog.Function, id snapshot.ID, progress runtime.Progress) (catalog.Function, error) {
-	now, err := p.AwaitQuota(ctx, published, progress)
-	if err == nil && now.Minted > published.Spec.Quota {
-		err = fmt.Errorf("a later deploy raised the quota to %d while it was coming down to %d", now.Spec.Quota, published.Spec.Quota)
-	}
+	now, err := p.AwaitQuotaOf(ctx, published, published.Spec.Quota, progress)
 	if err != nil {
 		return published, fmt.Errorf("snapshot %s (revision %d) is published, but %w", id.Short(), published.Generation, err)
 	}

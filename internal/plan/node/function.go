@@ -30,6 +30,7 @@ type Change struct {
 	Revised    bool // the revisions in use, or their shares, are others
 	Replaced   bool // by a release, a refresh or a renewal of the main one
 	Redirected bool // by a rollback or a change of traffic; it outranks Replaced
+	Adjusted   bool // the quota, the minimum or the priority is another
 }
 
 // A Function is what a node remembers of one function.
@@ -101,6 +102,8 @@ func (f *Function) Deploy(now time.Duration, record Record, change Change) {
 	if change.Revised {
 		f.retireRevisions()
 		f.main.preloaded, f.canary, f.changedAt = false, holding{}, now
+	}
+	if change.Revised || change.Adjusted {
 		n.Agent.Wake(now)
 		n.stale = allLists
 	}

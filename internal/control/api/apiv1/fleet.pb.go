@@ -425,7 +425,12 @@ type Function struct {
 	Warnings []string `protobuf:"bytes,21,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The revision that this one was refreshed from, or else the one that a
 	// rollback would return to; 0 if there is none.
-	Before        int32 `protobuf:"varint,22,opt,name=before,proto3" json:"before,omitempty"`
+	Before int32 `protobuf:"varint,22,opt,name=before,proto3" json:"before,omitempty"`
+	// In force, like quota and those in manifest_json.
+	Min      int32 `protobuf:"varint,30,opt,name=min,proto3" json:"min,omitempty"`
+	Priority int32 `protobuf:"varint,31,opt,name=priority,proto3" json:"priority,omitempty"`
+	// What the manifest says, by its key, for each value that Set has replaced.
+	Declared      map[string]int32 `protobuf:"bytes,32,rep,name=declared,proto3" json:"declared,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +575,27 @@ func (x *Function) GetBefore() int32 {
 		return x.Before
 	}
 	return 0
+}
+
+func (x *Function) GetMin() int32 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *Function) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Function) GetDeclared() map[string]int32 {
+	if x != nil {
+		return x.Declared
+	}
+	return nil
 }
 
 type ScaleRequest struct {
@@ -2358,7 +2384,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x03R\x05total\x123\n" +
-	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\xdd\x03\n" +
+	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\x89\x05\n" +
 	"\bFunction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1e\n" +
@@ -2381,7 +2407,13 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\vpatch_bytes\x18\x14 \x01(\x03R\n" +
 	"patchBytes\x12\x1a\n" +
 	"\bwarnings\x18\x15 \x03(\tR\bwarnings\x12\x16\n" +
-	"\x06before\x18\x16 \x01(\x05R\x06before\"\xfa\x01\n" +
+	"\x06before\x18\x16 \x01(\x05R\x06before\x12\x10\n" +
+	"\x03min\x18\x1e \x01(\x05R\x03min\x12\x1a\n" +
+	"\bpriority\x18\x1f \x01(\x05R\bpriority\x12?\n" +
+	"\bdeclared\x18  \x03(\v2#.forktree.v1.Function.DeclaredEntryR\bdeclared\x1a;\n" +
+	"\rDeclaredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xfa\x01\n" +
 	"\fScaleRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1c\n" +
@@ -2541,7 +2573,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -2578,72 +2610,74 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*RemoveNodeResponse)(nil),    // 32: forktree.v1.RemoveNodeResponse
 	(*DashboardRequest)(nil),      // 33: forktree.v1.DashboardRequest
 	(*DashboardResponse)(nil),     // 34: forktree.v1.DashboardResponse
-	nil,                           // 35: forktree.v1.MembersResponse.HostsEntry
-	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
-	(*Instance)(nil),              // 38: forktree.v1.Instance
-	(*Image)(nil),                 // 39: forktree.v1.Image
-	(*Event)(nil),                 // 40: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 41: forktree.v1.NodeStatusResponse
+	nil,                           // 35: forktree.v1.Function.DeclaredEntry
+	nil,                           // 36: forktree.v1.MembersResponse.HostsEntry
+	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 38: google.protobuf.Timestamp
+	(*Instance)(nil),              // 39: forktree.v1.Instance
+	(*Image)(nil),                 // 40: forktree.v1.Image
+	(*Event)(nil),                 // 41: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 42: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	36, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	36, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
-	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	36, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	37, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
-	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	38, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	39, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
-	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	40, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	38, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
-	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
-	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
-	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
-	35, // 16: forktree.v1.MembersResponse.hosts:type_name -> forktree.v1.MembersResponse.HostsEntry
-	20, // 17: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	41, // 18: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
-	15, // 19: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
-	7,  // 20: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	30, // 21: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	29, // 22: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
-	27, // 23: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
-	26, // 24: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
-	25, // 25: forktree.v1.StatusResponse.voter_faults:type_name -> forktree.v1.VoterFault
-	28, // 26: forktree.v1.Readiness.lost_site:type_name -> forktree.v1.LostSite
-	0,  // 27: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
-	1,  // 28: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
-	3,  // 29: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
-	5,  // 30: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	8,  // 31: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	11, // 32: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	13, // 33: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	16, // 34: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	18, // 35: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	21, // 36: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	23, // 37: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	33, // 38: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
-	31, // 39: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 40: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 41: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 42: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 43: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 44: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 45: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 46: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 47: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 48: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 49: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	34, // 50: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
-	32, // 51: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	40, // [40:52] is the sub-list for method output_type
-	28, // [28:40] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	35, // 2: forktree.v1.Function.declared:type_name -> forktree.v1.Function.DeclaredEntry
+	37, // 3: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	37, // 4: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	10, // 5: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
+	37, // 6: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	38, // 7: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	10, // 8: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
+	39, // 9: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	40, // 10: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	15, // 11: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
+	41, // 12: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	39, // 13: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	15, // 14: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
+	7,  // 15: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
+	20, // 16: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
+	36, // 17: forktree.v1.MembersResponse.hosts:type_name -> forktree.v1.MembersResponse.HostsEntry
+	20, // 18: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
+	42, // 19: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	15, // 20: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
+	7,  // 21: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
+	30, // 22: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	29, // 23: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
+	27, // 24: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
+	26, // 25: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
+	25, // 26: forktree.v1.StatusResponse.voter_faults:type_name -> forktree.v1.VoterFault
+	28, // 27: forktree.v1.Readiness.lost_site:type_name -> forktree.v1.LostSite
+	0,  // 28: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 29: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 30: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 31: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 32: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 33: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 34: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 35: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 36: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 37: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 38: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	33, // 39: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	31, // 40: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 41: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 42: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 43: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 44: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 45: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 46: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 47: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 48: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 49: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 50: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	34, // 51: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	32, // 52: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	41, // [41:53] is the sub-list for method output_type
+	29, // [29:41] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -2659,7 +2693,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,8 @@ const (
 	ReleaseServiceSetTrafficProcedure = "/forktree.v1.ReleaseService/SetTraffic"
 	// ReleaseServiceRefreshProcedure is the fully-qualified name of the ReleaseService's Refresh RPC.
 	ReleaseServiceRefreshProcedure = "/forktree.v1.ReleaseService/Refresh"
+	// ReleaseServiceSetProcedure is the fully-qualified name of the ReleaseService's Set RPC.
+	ReleaseServiceSetProcedure = "/forktree.v1.ReleaseService/Set"
 	// ReleaseServiceAddWindowProcedure is the fully-qualified name of the ReleaseService's AddWindow
 	// RPC.
 	ReleaseServiceAddWindowProcedure = "/forktree.v1.ReleaseService/AddWindow"
@@ -60,6 +62,9 @@ type ReleaseServiceClient interface {
 	// Refresh runs a function's refresh hooks in a clone of its main revision,
 	// and publishes the result as Deploy does.
 	Refresh(context.Context, *RefreshRequest) (*connect.ServerStreamForClient[DeployResponse], error)
+	// Set changes a function's quota, min or priority, and makes no revision. It
+	// returns once the quota holds, and warns of nodes that have not heard.
+	Set(context.Context, *SetRequest) (*Function, error)
 	// AddWindow replaces any window of the function that has the same id.
 	AddWindow(context.Context, *AddWindowRequest) (*Window, error)
 	RemoveWindow(context.Context, *RemoveWindowRequest) (*RemoveWindowResponse, error)
@@ -96,6 +101,12 @@ func NewReleaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(releaseServiceMethods.ByName("Refresh")),
 			connect.WithClientOptions(opts...),
 		),
+		set: connect.NewClient[SetRequest, Function](
+			httpClient,
+			baseURL+ReleaseServiceSetProcedure,
+			connect.WithSchema(releaseServiceMethods.ByName("Set")),
+			connect.WithClientOptions(opts...),
+		),
 		addWindow: connect.NewClient[AddWindowRequest, Window](
 			httpClient,
 			baseURL+ReleaseServiceAddWindowProcedure,
@@ -122,6 +133,7 @@ type releaseServiceClient struct {
 	revisions    *connect.Client[RevisionsRequest, RevisionsResponse]
 	setTraffic   *connect.Client[SetTrafficRequest, RevisionsResponse]
 	refresh      *connect.Client[RefreshRequest, DeployResponse]
+	set          *connect.Client[SetRequest, Function]
 	addWindow    *connect.Client[AddWindowRequest, Window]
 	removeWindow *connect.Client[RemoveWindowRequest, RemoveWindowResponse]
 	windows      *connect.Client[WindowsRequest, WindowsResponse]
@@ -148,6 +160,15 @@ func (c *releaseServiceClient) SetTraffic(ctx context.Context, req *SetTrafficRe
 // Refresh calls forktree.v1.ReleaseService.Refresh.
 func (c *releaseServiceClient) Refresh(ctx context.Context, req *RefreshRequest) (*connect.ServerStreamForClient[DeployResponse], error) {
 	return c.refresh.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Set calls forktree.v1.ReleaseService.Set.
+func (c *releaseServiceClient) Set(ctx context.Context, req *SetRequest) (*Function, error) {
+	response, err := c.set.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // AddWindow calls forktree.v1.ReleaseService.AddWindow.
@@ -187,6 +208,9 @@ type ReleaseServiceHandler interface {
 	// Refresh runs a function's refresh hooks in a clone of its main revision,
 	// and publishes the result as Deploy does.
 	Refresh(context.Context, *RefreshRequest, *connect.ServerStream[DeployResponse]) error
+	// Set changes a function's quota, min or priority, and makes no revision. It
+	// returns once the quota holds, and warns of nodes that have not heard.
+	Set(context.Context, *SetRequest) (*Function, error)
 	// AddWindow replaces any window of the function that has the same id.
 	AddWindow(context.Context, *AddWindowRequest) (*Window, error)
 	RemoveWindow(context.Context, *RemoveWindowRequest) (*RemoveWindowResponse, error)
@@ -219,6 +243,12 @@ func NewReleaseServiceHandler(svc ReleaseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(releaseServiceMethods.ByName("Refresh")),
 		connect.WithHandlerOptions(opts...),
 	)
+	releaseServiceSetHandler := connect.NewUnaryHandlerSimple(
+		ReleaseServiceSetProcedure,
+		svc.Set,
+		connect.WithSchema(releaseServiceMethods.ByName("Set")),
+		connect.WithHandlerOptions(opts...),
+	)
 	releaseServiceAddWindowHandler := connect.NewUnaryHandlerSimple(
 		ReleaseServiceAddWindowProcedure,
 		svc.AddWindow,
@@ -245,6 +275,8 @@ func NewReleaseServiceHandler(svc ReleaseServiceHandler, opts ...connect.Handler
 			releaseServiceSetTrafficHandler.ServeHTTP(w, r)
 		case ReleaseServiceRefreshProcedure:
 			releaseServiceRefreshHandler.ServeHTTP(w, r)
+		case ReleaseServiceSetProcedure:
+			releaseServiceSetHandler.ServeHTTP(w, r)
 		case ReleaseServiceAddWindowProcedure:
 			releaseServiceAddWindowHandler.ServeHTTP(w, r)
 		case ReleaseServiceRemoveWindowProcedure:
@@ -270,6 +302,10 @@ func (UnimplementedReleaseServiceHandler) SetTraffic(context.Context, *SetTraffi
 
 func (UnimplementedReleaseServiceHandler) Refresh(context.Context, *RefreshRequest, *connect.ServerStream[DeployResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.ReleaseService.Refresh is not implemented"))
+}
+
+func (UnimplementedReleaseServiceHandler) Set(context.Context, *SetRequest) (*Function, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.ReleaseService.Set is not implemented"))
 }
 
 func (UnimplementedReleaseServiceHandler) AddWindow(context.Context, *AddWindowRequest) (*Window, error) {

@@ -443,6 +443,92 @@ func (x *RefreshRequest) GetCommand() *Command {
 	return nil
 }
 
+// A value that is absent stays as it is.
+type SetRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Quota    *int64                 `protobuf:"varint,2,opt,name=quota,proto3,oneof" json:"quota,omitempty"`
+	Min      *int64                 `protobuf:"varint,3,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Priority *int64                 `protobuf:"varint,4,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// The absent values go back to the manifest's instead.
+	ToManifest    bool     `protobuf:"varint,5,opt,name=to_manifest,json=toManifest,proto3" json:"to_manifest,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRequest) Reset() {
+	*x = SetRequest{}
+	mi := &file_forktree_v1_release_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRequest) ProtoMessage() {}
+
+func (x *SetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_release_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRequest.ProtoReflect.Descriptor instead.
+func (*SetRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_release_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *SetRequest) GetQuota() int64 {
+	if x != nil && x.Quota != nil {
+		return *x.Quota
+	}
+	return 0
+}
+
+func (x *SetRequest) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *SetRequest) GetPriority() int64 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *SetRequest) GetToManifest() bool {
+	if x != nil {
+		return x.ToManifest
+	}
+	return false
+}
+
+func (x *SetRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 type Window struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -464,7 +550,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_forktree_v1_release_proto_msgTypes[5]
+	mi := &file_forktree_v1_release_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +562,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_release_proto_msgTypes[5]
+	mi := &file_forktree_v1_release_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +575,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_release_proto_rawDescGZIP(), []int{5}
+	return file_forktree_v1_release_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Window) GetId() string {
@@ -565,7 +651,7 @@ type AddWindowRequest struct {
 
 func (x *AddWindowRequest) Reset() {
 	*x = AddWindowRequest{}
-	mi := &file_forktree_v1_release_proto_msgTypes[6]
+	mi := &file_forktree_v1_release_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +663,7 @@ func (x *AddWindowRequest) String() string {
 func (*AddWindowRequest) ProtoMessage() {}
 
 func (x *AddWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_release_proto_msgTypes[6]
+	mi := &file_forktree_v1_release_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +676,7 @@ func (x *AddWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWindowRequest.ProtoReflect.Descriptor instead.
 func (*AddWindowRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_release_proto_rawDescGZIP(), []int{6}
+	return file_forktree_v1_release_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddWindowRequest) GetWindow() *Window {
@@ -618,7 +704,7 @@ type RemoveWindowRequest struct {
 
 func (x *RemoveWindowRequest) Reset() {
 	*x = RemoveWindowRequest{}
-	mi := &file_forktree_v1_release_proto_msgTypes[7]
+	mi := &file_forktree_v1_release_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +716,7 @@ func (x *RemoveWindowRequest) String() string {
 func (*RemoveWindowRequest) ProtoMessage() {}
 
 func (x *RemoveWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_release_proto_msgTypes[7]
+	mi := &file_forktree_v1_release_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +729,7 @@ func (x *RemoveWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWindowRequest.ProtoReflect.Descriptor instead.
 func (*RemoveWindowRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_release_proto_rawDescGZIP(), []int{7}
+	return file_forktree_v1_release_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveWindowRequest) GetFunction() string {
@@ -675,7 +761,7 @@ type RemoveWindowResponse struct {
 
 func (x *RemoveWindowResponse) Reset() {
 	*x = RemoveWindowResponse{}
-	mi := &file_forktree_v1_release_proto_msgTypes[8]
+	mi := &file_forktree_v1_release_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +773,7 @@ func (x *RemoveWindowResponse) String() string {
 func (*RemoveWindowResponse) ProtoMessage() {}
 
 func (x *RemoveWindowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_release_proto_msgTypes[8]
+	mi := &file_forktree_v1_release_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +786,7 @@ func (x *RemoveWindowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWindowResponse.ProtoReflect.Descriptor instead.
 func (*RemoveWindowResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_release_proto_rawDescGZIP(), []int{8}
+	return file_forktree_v1_release_proto_rawDescGZIP(), []int{9}
 }
 
 type WindowsRequest struct {
@@ -713,7 +799,7 @@ type WindowsRequest struct {
 
 func (x *WindowsRequest) Reset() {
 	*x = WindowsRequest{}
-	mi := &file_forktree_v1_release_proto_msgTypes[9]
+	mi := &file_forktree_v1_release_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +811,7 @@ func (x *WindowsRequest) String() string {
 func (*WindowsRequest) ProtoMessage() {}
 
 func (x *WindowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_release_proto_msgTypes[9]
+	mi := &file_forktree_v1_release_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +824,7 @@ func (x *WindowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowsRequest.ProtoReflect.Descriptor instead.
 func (*WindowsRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_release_proto_rawDescGZIP(), []int{9}
+	return file_forktree_v1_release_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WindowsRequest) GetFunction() string {
@@ -759,7 +845,7 @@ type WindowsResponse struct {
 
 func (x *WindowsResponse) Reset() {
 	*x = WindowsResponse{}
-	mi := &file_forktree_v1_release_proto_msgTypes[10]
+	mi := &file_forktree_v1_release_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +857,7 @@ func (x *WindowsResponse) String() string {
 func (*WindowsResponse) ProtoMessage() {}
 
 func (x *WindowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_release_proto_msgTypes[10]
+	mi := &file_forktree_v1_release_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +870,7 @@ func (x *WindowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowsResponse.ProtoReflect.Descriptor instead.
 func (*WindowsResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_release_proto_rawDescGZIP(), []int{10}
+	return file_forktree_v1_release_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WindowsResponse) GetWindows() []*Window {
@@ -846,7 +932,19 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\x05input\x18\x02 \x01(\fR\x05input\x12,\n" +
 	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommandB\x12\n" +
-	"\x10_traffic_percent\"\xa9\x02\n" +
+	"\x10_traffic_percent\"\xeb\x01\n" +
+	"\n" +
+	"SetRequest\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x19\n" +
+	"\x05quota\x18\x02 \x01(\x03H\x00R\x05quota\x88\x01\x01\x12\x15\n" +
+	"\x03min\x18\x03 \x01(\x03H\x01R\x03min\x88\x01\x01\x12\x1f\n" +
+	"\bpriority\x18\x04 \x01(\x03H\x02R\bpriority\x88\x01\x01\x12\x1f\n" +
+	"\vto_manifest\x18\x05 \x01(\bR\n" +
+	"toManifest\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommandB\b\n" +
+	"\x06_quotaB\x06\n" +
+	"\x04_minB\v\n" +
+	"\t_priority\"\xa9\x02\n" +
 	"\x06Window\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1c\n" +
@@ -869,12 +967,13 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\"e\n" +
 	"\x0fWindowsResponse\x12-\n" +
 	"\awindows\x18\x01 \x03(\v2\x13.forktree.v1.WindowR\awindows\x12#\n" +
-	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError2\xcd\x03\n" +
+	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError2\x84\x04\n" +
 	"\x0eReleaseService\x12J\n" +
 	"\tRevisions\x12\x1d.forktree.v1.RevisionsRequest\x1a\x1e.forktree.v1.RevisionsResponse\x12L\n" +
 	"\n" +
 	"SetTraffic\x12\x1e.forktree.v1.SetTrafficRequest\x1a\x1e.forktree.v1.RevisionsResponse\x12E\n" +
-	"\aRefresh\x12\x1b.forktree.v1.RefreshRequest\x1a\x1b.forktree.v1.DeployResponse0\x01\x12?\n" +
+	"\aRefresh\x12\x1b.forktree.v1.RefreshRequest\x1a\x1b.forktree.v1.DeployResponse0\x01\x125\n" +
+	"\x03Set\x12\x17.forktree.v1.SetRequest\x1a\x15.forktree.v1.Function\x12?\n" +
 	"\tAddWindow\x12\x1d.forktree.v1.AddWindowRequest\x1a\x13.forktree.v1.Window\x12S\n" +
 	"\fRemoveWindow\x12 .forktree.v1.RemoveWindowRequest\x1a!.forktree.v1.RemoveWindowResponse\x12D\n" +
 	"\aWindows\x12\x1b.forktree.v1.WindowsRequest\x1a\x1c.forktree.v1.WindowsResponseB9Z7github.com/forktree/forktree/internal/control/api/apiv1b\x06proto3"
@@ -891,60 +990,65 @@ func file_forktree_v1_release_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_release_proto_rawDescData
 }
 
-var file_forktree_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_forktree_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_forktree_v1_release_proto_goTypes = []any{
 	(*RevisionsRequest)(nil),      // 0: forktree.v1.RevisionsRequest
 	(*RevisionsResponse)(nil),     // 1: forktree.v1.RevisionsResponse
 	(*Revision)(nil),              // 2: forktree.v1.Revision
 	(*SetTrafficRequest)(nil),     // 3: forktree.v1.SetTrafficRequest
 	(*RefreshRequest)(nil),        // 4: forktree.v1.RefreshRequest
-	(*Window)(nil),                // 5: forktree.v1.Window
-	(*AddWindowRequest)(nil),      // 6: forktree.v1.AddWindowRequest
-	(*RemoveWindowRequest)(nil),   // 7: forktree.v1.RemoveWindowRequest
-	(*RemoveWindowResponse)(nil),  // 8: forktree.v1.RemoveWindowResponse
-	(*WindowsRequest)(nil),        // 9: forktree.v1.WindowsRequest
-	(*WindowsResponse)(nil),       // 10: forktree.v1.WindowsResponse
-	nil,                           // 11: forktree.v1.SetTrafficRequest.PercentsEntry
-	(*Laggard)(nil),               // 12: forktree.v1.Laggard
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*Command)(nil),               // 15: forktree.v1.Command
-	(*DeployResponse)(nil),        // 16: forktree.v1.DeployResponse
+	(*SetRequest)(nil),            // 5: forktree.v1.SetRequest
+	(*Window)(nil),                // 6: forktree.v1.Window
+	(*AddWindowRequest)(nil),      // 7: forktree.v1.AddWindowRequest
+	(*RemoveWindowRequest)(nil),   // 8: forktree.v1.RemoveWindowRequest
+	(*RemoveWindowResponse)(nil),  // 9: forktree.v1.RemoveWindowResponse
+	(*WindowsRequest)(nil),        // 10: forktree.v1.WindowsRequest
+	(*WindowsResponse)(nil),       // 11: forktree.v1.WindowsResponse
+	nil,                           // 12: forktree.v1.SetTrafficRequest.PercentsEntry
+	(*Laggard)(nil),               // 13: forktree.v1.Laggard
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*Command)(nil),               // 16: forktree.v1.Command
+	(*DeployResponse)(nil),        // 17: forktree.v1.DeployResponse
+	(*Function)(nil),              // 18: forktree.v1.Function
 }
 var file_forktree_v1_release_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.RevisionsResponse.revisions:type_name -> forktree.v1.Revision
-	12, // 1: forktree.v1.RevisionsResponse.laggards:type_name -> forktree.v1.Laggard
-	13, // 2: forktree.v1.Revision.published:type_name -> google.protobuf.Timestamp
-	13, // 3: forktree.v1.Revision.started:type_name -> google.protobuf.Timestamp
-	14, // 4: forktree.v1.Revision.max_age:type_name -> google.protobuf.Duration
-	14, // 5: forktree.v1.Revision.start_time:type_name -> google.protobuf.Duration
-	11, // 6: forktree.v1.SetTrafficRequest.percents:type_name -> forktree.v1.SetTrafficRequest.PercentsEntry
-	15, // 7: forktree.v1.SetTrafficRequest.command:type_name -> forktree.v1.Command
-	15, // 8: forktree.v1.RefreshRequest.command:type_name -> forktree.v1.Command
-	13, // 9: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
-	13, // 10: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
-	14, // 11: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
-	5,  // 12: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
-	15, // 13: forktree.v1.AddWindowRequest.command:type_name -> forktree.v1.Command
-	15, // 14: forktree.v1.RemoveWindowRequest.command:type_name -> forktree.v1.Command
-	5,  // 15: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
-	0,  // 16: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
-	3,  // 17: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
-	4,  // 18: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
-	6,  // 19: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
-	7,  // 20: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
-	9,  // 21: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
-	1,  // 22: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
-	1,  // 23: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
-	16, // 24: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
-	5,  // 25: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
-	8,  // 26: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
-	10, // 27: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 1: forktree.v1.RevisionsResponse.laggards:type_name -> forktree.v1.Laggard
+	14, // 2: forktree.v1.Revision.published:type_name -> google.protobuf.Timestamp
+	14, // 3: forktree.v1.Revision.started:type_name -> google.protobuf.Timestamp
+	15, // 4: forktree.v1.Revision.max_age:type_name -> google.protobuf.Duration
+	15, // 5: forktree.v1.Revision.start_time:type_name -> google.protobuf.Duration
+	12, // 6: forktree.v1.SetTrafficRequest.percents:type_name -> forktree.v1.SetTrafficRequest.PercentsEntry
+	16, // 7: forktree.v1.SetTrafficRequest.command:type_name -> forktree.v1.Command
+	16, // 8: forktree.v1.RefreshRequest.command:type_name -> forktree.v1.Command
+	16, // 9: forktree.v1.SetRequest.command:type_name -> forktree.v1.Command
+	14, // 10: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
+	14, // 11: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
+	15, // 12: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
+	6,  // 13: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
+	16, // 14: forktree.v1.AddWindowRequest.command:type_name -> forktree.v1.Command
+	16, // 15: forktree.v1.RemoveWindowRequest.command:type_name -> forktree.v1.Command
+	6,  // 16: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
+	0,  // 17: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
+	3,  // 18: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
+	4,  // 19: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
+	5,  // 20: forktree.v1.ReleaseService.Set:input_type -> forktree.v1.SetRequest
+	7,  // 21: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
+	8,  // 22: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
+	10, // 23: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
+	1,  // 24: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
+	1,  // 25: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
+	17, // 26: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
+	18, // 27: forktree.v1.ReleaseService.Set:output_type -> forktree.v1.Function
+	6,  // 28: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
+	9,  // 29: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
+	11, // 30: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_release_proto_init() }
@@ -954,13 +1058,14 @@ func file_forktree_v1_release_proto_init() {
 	}
 	file_forktree_v1_fleet_proto_init()
 	file_forktree_v1_release_proto_msgTypes[4].OneofWrappers = []any{}
+	file_forktree_v1_release_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_release_proto_rawDesc), len(file_forktree_v1_release_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
