@@ -77,7 +77,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`
 		listCommand(), describeCommand(), logsCommand(), eventsCommand(), secretCommand(), deleteCommand(),
 		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
 		treeCommand(), explainCommand(), statusCommand(), dashboardCommand(),
-		node, tokenCommand(), loginCommand(), doctorCommand(), schemaCommand(), versionCommand(),
+		node, tokenCommand(), auditCommand(), loginCommand(), doctorCommand(), schemaCommand(), versionCommand(),
 	)
 	return root
 }
@@ -130,6 +130,8 @@ func explainError(err error) string {
 	switch {
 	case errors.Is(err, client.ErrUnreachable):
 		return text + "\nIf it is a local cluster, `forktree up` restarts its nodes and `forktree down` deletes it."
+	case errors.As(err, &remote) && remote.Code() == connect.CodeUnauthenticated && connect.IsWireError(err):
+		return "the cluster refused the API token: " + remote.Message()
 	case connect.CodeOf(err) == connect.CodeUnauthenticated:
 		return "the cluster refused the API token; on one of its nodes, `forktree token api` prints the right one"
 	case errors.As(err, &remote):

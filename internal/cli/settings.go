@@ -116,7 +116,7 @@ func loginCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, urls []string) error {
 			s := settings{API: urls, Token: os.Getenv(apiTokenEnv)}
 			if s.Token == "" {
-				return usagef("set %s; `forktree token api` prints it", apiTokenEnv)
+				return usagef("set %s; `forktree token create` or `forktree token api` prints one", apiTokenEnv)
 			}
 			response, err := client.New(s.Token, urls...).Members(cmd.Context())
 			if err != nil {

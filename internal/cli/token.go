@@ -13,8 +13,9 @@ import (
 func tokenCommand() *cobra.Command {
 	token := &cobra.Command{
 		Use:   "token",
-		Short: "Make a cluster's join token, or print its API token",
-		Example: `  (umask 077; forktree token new > join-token)
+		Short: "Manage named tokens, make a cluster's join token, or print its own API token",
+		Example: `  forktree token create ci --role deployer --function checkout
+  (umask 077; forktree token new > join-token)
   forktree token api --token-file join-token`,
 	}
 	var asJSON bool
@@ -52,6 +53,7 @@ func tokenCommand() *cobra.Command {
 		// JSON is for scripts, and is off because people read text more easily. It has no measurement or journal page.
 		cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
 	}
+	token.AddCommand(createTokenCommand(), listTokensCommand(), revokeTokenCommand())
 	return token
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path/filepath"
 
 	"github.com/forktree/forktree/internal/control/api"
 	"github.com/forktree/forktree/internal/control/catalog"
@@ -40,7 +41,9 @@ func (n *node) serve(stop context.Context) error {
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain, Calls: n.calls,
 		Publisher: publisher, Peers: n.peers, Metrics: scrape, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
+		AuditFile: filepath.Join(n.Dir, "audit.json"),
 	})
+	go control.KeepAuditLog(ctx)
 
 	failed := make(chan error, 3)
 	start := func(server *http.Server, listener net.Listener) *http.Server {

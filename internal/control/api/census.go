@@ -15,6 +15,8 @@ type census struct {
 	view   *catalog.View
 	status *apiv1.StatusResponse
 	now    time.Time
+	// discreet keeps what is said of one function from naming others.
+	discreet bool
 
 	names       []string            // the functions that the nodes were asked about, sorted
 	live, ready map[string]int      // instances, by function

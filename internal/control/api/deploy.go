@@ -60,7 +60,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	s.warnOfUnfit(ctx, published, warn)
 	warnOfSettings(before, published, warn)
 	warnOfShortAge(published, warn)
-	warnOfOtherLimits(s.config.Catalog.View(), fn, warn)
+	warnOfOtherLimits(s.config.Catalog.View(), fn, callerOf(ctx), warn)
 	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
 		warn(warning)
 	}

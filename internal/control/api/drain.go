@@ -104,6 +104,9 @@ func (s *Server) FinishCalls(ctx context.Context) {
 	for len(s.deploys)+len(s.scales)+int(s.writes.Load()) > 0 && ctx.Err() == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
+	ctx, cancel := context.WithTimeout(ctx, entryPatience)
+	defer cancel()
+	s.audit.Settle(ctx)
 }
 
 // ImagesInService asks the nodes how many images they have. It leaves out those

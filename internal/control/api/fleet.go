@@ -112,6 +112,7 @@ func (s *Server) takeCensusOf(ctx context.Context, function string) *apiv1.Statu
 	}
 	now := cmp.Or(agreedTime(status.Nodes, len(view.Members)), time.Now())
 	fleet := newCensus(view, status, now, function)
+	fleet.discreet = callerOf(ctx).Limited()
 	status.Shortfalls, status.Readiness = fleet.shortfalls(), fleet.readiness()
 	status.Laggards = fleet.laggards()
 	return status

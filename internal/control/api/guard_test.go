@@ -21,7 +21,7 @@ func admits(handler http.Handler, query string, header http.Header) bool {
 func TestDashboardCookieCanOnlyLook(t *testing.T) {
 	g := newGuard("secret")
 	response := httptest.NewRecorder()
-	g.viewers(welcome).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?ticket="+g.tickets.issue(time.Now()), nil))
+	g.viewers(welcome).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?ticket="+g.tickets.issue(g.session(clusterCaller), time.Now()), nil))
 	cookie := response.Result().Cookies()[0]
 	if strings.Contains(cookie.String(), "secret") || cookie.Path != dashboardPath || !cookie.HttpOnly {
 		t.Errorf("cookie = %v", cookie)
@@ -42,7 +42,8 @@ func TestDashboardCookieCanOnlyLook(t *testing.T) {
 func TestDashboardLinkDoesNotLast(t *testing.T) {
 	g := newGuard("secret")
 	page := g.viewers(welcome)
-	fresh, old := "ticket="+g.tickets.issue(time.Now()), "ticket="+g.tickets.issue(time.Now().Add(-ticketLife))
+	fresh := "ticket=" + g.tickets.issue(g.session(clusterCaller), time.Now())
+	old := "ticket=" + g.tickets.issue(g.session(clusterCaller), time.Now().Add(-ticketLife))
 	if admits(g.operators(welcome), fresh, http.Header{}) {
 		t.Error("a ticket opened the API")
 	}

@@ -48,7 +48,7 @@ const scaleOutsShown = 6
 func (s *Server) overview(r *http.Request) Overview {
 	view := s.config.Catalog.View()
 	o := Overview{PeriodMillis: sweepPeriod(len(view.Members)).Milliseconds()}
-	o.Functions = slices.Sorted(maps.Keys(view.Functions))
+	o.Functions = callerOf(r.Context()).Visible(slices.Sorted(maps.Keys(view.Functions)))
 	name := r.FormValue("function")
 	if !slices.Contains(o.Functions, name) {
 		name = cmp.Or(o.Functions...)
@@ -120,7 +120,7 @@ func (s *Server) story(r *http.Request) []event.Event {
 	story := []event.Event{}
 	for _, log := range logs {
 		for _, e := range log.Events {
-			if e.Subject() == subject.Name && e.Snapshot == snapshot && e.Instance == "" {
+			if e.Subject() == subject.Name && e.Snapshot == snapshot && e.Instance == "" && cmp.Or(e.Function, function) == function {
 				story = append(story, e.Native())
 			}
 		}

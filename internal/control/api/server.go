@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/forktree/forktree/internal/control/access"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/audit"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/catalog/voter"
 	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/peer/identity"
@@ -48,8 +52,10 @@ type Config struct {
 	// Hosts and Domain are as in gateway.Hosts.
 	Hosts  map[string]string
 	Domain string
-	// Token is the API token that the control port demands.
+	// Token is the cluster's own API token.
 	Token string
+	// AuditFile holds entries of the audit log while they wait for etcd.
+	AuditFile string
 	// Dashboard serves the dashboard's page.
 	Dashboard http.Handler
 }
@@ -59,6 +65,8 @@ type Server struct {
 	config  Config
 	started time.Time
 	guard   guard
+	keyring *catalogKeyring
+	audit   *audit.Log
 	deploys turnstile
 	scales  turnstile
 	uploads uploads
@@ -71,14 +79,43 @@ type Server struct {
 
 // NewServer returns a server that runs nothing until its handlers are called.
 func NewServer(config Config) *Server {
-	return &Server{config: config, started: time.Now(), guard: newGuard(config.Token), deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts)}
+	s := &Server{
+		config: config, started: time.Now(), guard: newGuard(config.Token), keyring: &catalogKeyring{config: &config},
+		deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts),
+	}
+	s.guard.named, s.guard.refused = s.keyring, s.recordStrangers()
+	s.audit = audit.NewLog(audit.Config{
+		Store: config.Catalog.AppendAudit, Share: s.shareEntries,
+		Save: func(text []byte) error { return voter.WriteSynced(config.AuditFile, text) },
+		Load: func() ([]byte, error) { return os.ReadFile(config.AuditFile) },
+	})
+	return s
 }
 
-// Control is the handler for the control port. Nothing on it works without the token.
+// Control is the handler for the control port. Nothing on it works without a token, or without a rule.
 func (s *Server) Control() http.Handler {
-	private := http.NewServeMux()
-	private.Handle(apiv1.NewFleetServiceHandler(s, handling(maxDeployBytes)))
-	private.Handle(apiv1.NewReleaseServiceHandler(s, handling(maxDeployBytes)))
+	small, large := s.privateRoutes(maxRequestBytes), s.privateRoutes(maxDeployBytes)
+	mux := http.NewServeMux()
+	mux.Handle("/", s.guard.operators(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if callerOf(r.Context()).Role.Includes(access.Deployer) {
+			large.ServeHTTP(w, r)
+		} else {
+			small.ServeHTTP(w, r)
+		}
+	})))
+	dashboard := s.dashboardRoutes()
+	for _, pattern := range dashboard.patterns {
+		mux.Handle(pattern, s.guard.viewers(dashboard))
+	}
+	return mux
+}
+
+// privateRoutes takes the bound on requests that may carry code.
+func (s *Server) privateRoutes(maxCodeBytes int) *router {
+	private := &router{server: s}
+	private.Handle(apiv1.NewAccessServiceHandler(s, handling(maxRequestBytes)))
+	private.Handle(apiv1.NewFleetServiceHandler(s, handling(maxCodeBytes)))
+	private.Handle(apiv1.NewReleaseServiceHandler(s, handling(maxCodeBytes)))
 	private.Handle(apiv1.NewAuthorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewNodeServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
@@ -89,16 +126,19 @@ func (s *Server) Control() http.Handler {
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return private
+}
 
-	mux := http.NewServeMux()
-	mux.Handle("/", s.guard.operators(private))
+// dashboardRoutes are those that the dashboard's cookie opens.
+func (s *Server) dashboardRoutes() *router {
+	dashboard := &router{server: s}
 	if page := s.config.Dashboard; page != nil {
-		mux.Handle("GET /{$}", s.guard.viewers(page))
-		mux.Handle("GET "+dashboardPath+"{$}", s.guard.viewers(page))
-		mux.Handle("GET "+dashboardPath+"status", s.guard.viewers(answerJSON(s.overview)))
-		mux.Handle("GET "+dashboardPath+"story", s.guard.viewers(answerJSON(s.story)))
+		dashboard.Handle("GET /{$}", page)
+		dashboard.Handle("GET "+dashboardPath+"{$}", page)
+		dashboard.Handle("GET "+dashboardPath+"status", answerJSON(s.overview))
+		dashboard.Handle("GET "+dashboardPath+"story", answerJSON(s.story))
 	}
-	return mux
+	return dashboard
 }
 
 // Peer is the handler for Protocol on the peer port, where mutual TLS has
@@ -109,6 +149,9 @@ func (s *Server) Peer() http.Handler {
 	mux.Handle(apiv1.NewFollowServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewStoreServiceHandler(s, handling(maxRequestBytes)))
+	mux.Handle("GET "+progressPath, answerJSON(func(*http.Request) catalog.Progress { return s.config.Catalog.Progress() }))
+	mux.Handle("GET "+auditPath, answerJSON(func(*http.Request) []audit.Entry { return s.audit.Waiting() }))
+	mux.HandleFunc("POST "+auditPath, s.adoptEntries)
 	mux.Handle("GET "+glancePath, answerJSON(func(r *http.Request) *Glance { return s.glance(r.FormValue("function")) }))
 	mux.Handle("GET "+siteGlancesPath, answerJSON(func(r *http.Request) []*Glance { return s.siteGlances(r.FormValue("function")) }))
 	return mux

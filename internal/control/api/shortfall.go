@@ -123,6 +123,9 @@ func (c census) capacity(fn catalog.Function, at time.Time) (most int, why strin
 	claimed := c.claimsAt(at)
 	taken := claimed.total - claimed.each[name] - yielded.total
 	others := slices.DeleteFunc(slices.Clone(claimed.names[:min(len(claimed.names), 9)]), func(other string) bool { return other == name })
+	if c.discreet {
+		others = []string{"not shown to this token"}
+	}
 	left := max(min(free, room-taken), 0)
 	limit(left, "other functions (%s) leave it room for %d of the fleet's %d; lower their quotas with `forktree set`, or add nodes",
 		strings.Join(others[:min(len(others), 8)], ", "), left, room)

@@ -12,7 +12,7 @@ import (
 
 // handling is what every service's handler is given.
 func handling(maxBytes int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxBytes), connect.WithInterceptors(validText{}))
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxBytes), connect.WithInterceptors(authorizer{}, validText{}))
 }
 
 // validText mends the strings of every answer. Many quote a function, and one

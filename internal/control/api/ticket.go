@@ -16,8 +16,9 @@ const (
 )
 
 // Dashboard implements FleetService.
-func (s *Server) Dashboard(context.Context, *apiv1.DashboardRequest) (*apiv1.DashboardResponse, error) {
-	return &apiv1.DashboardResponse{Path: dashboardPath + "?ticket=" + s.guard.tickets.issue(time.Now())}, nil
+func (s *Server) Dashboard(ctx context.Context, _ *apiv1.DashboardRequest) (*apiv1.DashboardResponse, error) {
+	ticket := s.guard.tickets.issue(s.guard.session(callerOf(ctx)), time.Now())
+	return &apiv1.DashboardResponse{Path: dashboardPath + "?ticket=" + ticket}, nil
 }
 
 // tickets each open this node's dashboard once. A link stays in histories and in
@@ -28,24 +29,26 @@ type tickets struct {
 }
 
 type ticket struct {
-	secret string
-	issued time.Time
+	secret  string
+	session string // that it opens
+	issued  time.Time
 }
 
-func (t *tickets) issue(now time.Time) string {
+func (t *tickets) issue(session string, now time.Time) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	secret := rand.Text()
-	t.unused = append(t.unused[max(0, len(t.unused)+1-maxTickets):], ticket{secret, now})
+	t.unused = append(t.unused[max(0, len(t.unused)+1-maxTickets):], ticket{secret, session, now})
 	return secret
 }
 
-func (t *tickets) redeem(secret string, now time.Time) bool {
+func (t *tickets) redeem(secret string, now time.Time) (session string, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	at := slices.IndexFunc(t.unused, func(u ticket) bool { return sameSecret(secret, u.secret) && now.Sub(u.issued) < ticketLife })
 	if at >= 0 {
+		session = t.unused[at].session
 		t.unused = slices.Delete(t.unused, at, at+1)
 	}
-	return at >= 0
+	return session, at >= 0
 }

@@ -15,6 +15,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/forktree/forktree/internal/control/access"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -36,6 +37,7 @@ type cache struct {
 	histories     histories
 	scaleOuts     table[ScaleOut]
 	secrets       table[Secret]
+	tokens        table[access.Token]
 	firstHand     []mark // the last command that etcd showed, if a peer's copy has been loaded since
 	last          View   // its unchanged parts are reused
 }
@@ -68,6 +70,7 @@ func newCache(node, holder string, log *slog.Logger, evict func(error)) *cache {
 		functions: table[Function]{rows: map[string]Function{}, dirty: true},
 		histories: histories{},
 		secrets:   table[Secret]{rows: map[string]Secret{}},
+		tokens:    table[access.Token]{rows: map[string]access.Token{}},
 		scaleOuts: table[ScaleOut]{rows: map[string]ScaleOut{}, dirty: true},
 	}
 }
@@ -151,6 +154,10 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 		err = c.setScaleOut(id, record)
 	} else if name, ok := strings.CutPrefix(key, secretsPrefix); ok {
 		err = c.secrets.set(name, record, decodeJSON[Secret])
+	} else if name, ok := strings.CutPrefix(key, tokensPrefix); ok {
+		err = c.tokens.set(name, record, decodeJSON[access.Token])
+	} else if key == epochsKey {
+		c.last.Epoch = c.epochs().current()
 	}
 	if errors.Is(err, ErrTooOld) {
 		c.evict(err)
@@ -221,6 +228,9 @@ func (c *cache) build() *View {
 	}
 	if c.secrets.dirty {
 		view.Secrets = maps.Clone(c.secrets.rows)
+	}
+	if c.tokens.dirty {
+		view.Tokens, c.tokens.dirty = maps.Clone(c.tokens.rows), false
 	}
 	c.members.dirty, c.functions.dirty, c.scaleOuts.dirty, c.secrets.dirty = false, false, false, false
 	if c.rights.dirty {

@@ -103,7 +103,7 @@ func (c *Catalog) apply(ctx context.Context, cmd Command, ch change) error {
 		for _, key := range slices.Concat(ch.subjects, []string{receipt, lastCommandKey}) {
 			writes = append(writes, put(key, cmd.ID))
 		}
-		return writes, nil
+		return append(writes, auditWrites(ctx)...), nil
 	})
 }
 

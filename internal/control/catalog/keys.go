@@ -19,6 +19,7 @@ import (
 //	fleet/functions/<function>     functionRecord
 //	fleet/scaleouts/<id>           ScaleOut
 //	fleet/secrets/<name>           Secret
+//	fleet/tokens/<name>            access.Token
 //	fleet/holds/<function>         the last order that OrderHold gave out
 //	fleet/command                  rewritten by every Command
 //	fleet/epochs                   the catalog's lineage
@@ -26,6 +27,7 @@ import (
 //	commands/subjects/...          the ID of the last Command that changed something
 //	forgotten                      the revision up to which commands/ may lack keys
 //	history/<revision>             a page, for the receipts that are gone
+//	audit/<pool>/<id>/<token>/<n>  audit.Entry, at its stage n
 //	vouches/<node>                 the last term of a lone voter that the node has checked
 //	vouched                        the last one that enough nodes have
 //	rights/<node>/<function>/<id>  the parcel's count
@@ -44,6 +46,7 @@ const (
 	functionsPrefix = fleetPrefix + "functions/"
 	scaleOutsPrefix = fleetPrefix + "scaleouts/"
 	secretsPrefix   = fleetPrefix + "secrets/"
+	tokensPrefix    = fleetPrefix + "tokens/"
 	receiptsRoot    = root + "receipts/"
 	ledgerPrefix    = root + "rights/"
 	lastCommandKey  = fleetPrefix + "command"
@@ -80,6 +83,7 @@ func functionSubjects(name string) string    { return subjectsRoot + "functions/
 func releaseSubject(function string) string  { return functionSubjects(function) + "release" }
 func deletionSubject(function string) string { return functionSubjects(function) + "deletion" }
 func secretSubject(name string) string       { return subjectsRoot + "secrets/" + name }
+func tokenSubject(name string) string        { return subjectsRoot + "tokens/" + name }
 func nodeSubject(name string) string         { return subjectsRoot + "nodes/" + name }
 
 func windowSubject(function, id string) string {

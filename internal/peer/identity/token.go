@@ -73,3 +73,15 @@ func derive(joinToken, purpose string, n int) []byte {
 	}
 	return key
 }
+
+// NewNamedToken returns a random token for the cluster that apiToken belongs to. It has that token's
+// form and pin, so its holder recognises the nodes by it, but nothing else that comes from the join token.
+func NewNamedToken(apiToken string) (string, error) {
+	pin, err := pinOfAPIToken(apiToken)
+	if err != nil {
+		return "", err
+	}
+	secret := make([]byte, secretBytes)
+	rand.Read(secret)
+	return apiPrefix + tokenEncoding.EncodeToString(append(secret, pin...)), nil
+}

@@ -78,7 +78,8 @@ func watched[T any](ctx context.Context, node *Node, patience time.Duration, cal
 	go func() {
 		defer abandon()
 		for poll.Sleep(callCtx, pingPeriod) {
-			if _, err := node.ping(callCtx, patience); err != nil {
+			// A node that refuses the ping's token is there, and ends the call itself.
+			if _, err := node.ping(callCtx, patience); err != nil && !refusesToken(err) {
 				return
 			}
 		}
@@ -88,6 +89,10 @@ func watched[T any](ctx context.Context, node *Node, patience time.Duration, cal
 		err = fmt.Errorf("%w: %s: %v", errNodeLost, node.URL, err)
 	}
 	return result, err
+}
+
+func refusesToken(err error) bool {
+	return connect.IsWireError(err) && (connect.CodeOf(err) == connect.CodeUnauthenticated || connect.CodeOf(err) == connect.CodeUnavailable)
 }
 
 // anyNode makes a call that is safe to repeat, moving on when a node is lost.

@@ -17,6 +17,7 @@ import (
 type Node struct {
 	URL  string
 	http *http.Client
+	apiv1.AccessServiceClient
 	apiv1.FleetServiceClient
 	apiv1.NodeServiceClient
 	apiv1.ReleaseServiceClient
@@ -31,6 +32,7 @@ func NewNode(url, apiToken string) *Node {
 	return &Node{
 		URL:                   url,
 		http:                  httpClient,
+		AccessServiceClient:   apiv1.NewAccessServiceClient(httpClient, url),
 		FleetServiceClient:    apiv1.NewFleetServiceClient(httpClient, url),
 		NodeServiceClient:     apiv1.NewNodeServiceClient(httpClient, url),
 		AuthorServiceClient:   apiv1.NewAuthorServiceClient(httpClient, url),

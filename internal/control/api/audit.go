@@ -1,0 +1,257 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forktree/forktree/internal/control/access"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/audit"
+	"github.com/forktree/forktree/internal/control/catalog"
+)
+
+const (
+	// auditPath, on the peer port, gives and takes the entries that wait for etcd.
+	auditPath = "/audit"
+	// auditCopies is how many other nodes are offered such an entry, each for sharePatience.
+	auditCopies, sharePatience = 3, time.Second
+	// entryPatience, from a call's beginning, is the longest that its answer waits for its entry to be safe.
+	entryPatience = 2 * time.Second
+	// A node records this many calls with no valid token at once, and then one in each period.
+	strangersBurst, strangersPeriod = 20, 10 * time.Second
+)
+
+// KeepAuditLog stores entries until ctx ends.
+func (s *Server) KeepAuditLog(ctx context.Context) { s.audit.Run(ctx) }
+
+func (s *Server) newEntry(r *http.Request, who caller, rule rule) audit.Entry {
+	now := s.config.Clock.Now().UTC()
+	from, _, _ := net.SplitHostPort(r.RemoteAddr) // which net/http has written
+	return audit.Entry{ID: audit.NewID(now), Pool: audit.Changes, Time: now, Token: who.name, From: from, Node: s.config.Name, Action: rule.change}
+}
+
+// record adds an entry, and returns a function that waits for it to be safe.
+func (s *Server) record(e audit.Entry, outcome audit.Outcome, reason string) (await func(), err error) {
+	e.Outcome, e.Reason = outcome, reason
+	safe, err := s.audit.Add(e)
+	if err != nil {
+		slog.Warn("an entry is missing from the audit log", "err", err, "token", e.Token, "action", e.Action, "outcome", outcome,
+			"subject", fmt.Sprintf("%.64s %.512s", e.Function, e.Details))
+		return func() {}, err
+	}
+	late := time.After(entryPatience)
+	return func() {
+		select {
+		case <-safe:
+		case <-late:
+		}
+	}, nil
+}
+
+func (c *call) recordRefusal(why error) {
+	if c.rule.change != "" {
+		c.entry.Pool = audit.Refusals
+		await, _ := c.server.record(c.entry, audit.Refused, why.Error()) // it is refused either way
+		await()
+	}
+}
+
+// recordBeginning does not hold the call up. Only the cluster's own token may go on unrecorded, so that an outage can be mended.
+func (c *call) recordBeginning() (err error) {
+	if c.rule.change == "" || c.rule.onlyRefusals {
+		return nil
+	}
+	await, err := c.server.record(c.entry, audit.Begun, "")
+	if err != nil && c.caller.Role != access.Owner {
+		return errorf(connect.CodeResourceExhausted, "nothing was changed, because %w; see `forktree status`", err)
+	}
+	c.awaitEntry = await
+	return nil
+}
+
+// end records a call's outcome. Of an error it takes only the code, since the text may quote a function's output.
+func (c *call) end(answer any, err error) {
+	if c.awaitEntry == nil {
+		return
+	}
+	outcome, reason := audit.Done, ""
+	switch answer := answer.(type) {
+	case *apiv1.DeployResponse:
+		reason = fmt.Sprintf("revision %d", answer.GetPublished().GetRevision())
+	case *apiv1.ScaleResponse:
+		reason = fmt.Sprintf("%d ready", answer.GetScaleOut().GetReady())
+	}
+	if err != nil {
+		outcome, reason = audit.Failed, connect.CodeOf(err).String()
+	}
+	_, _ = c.server.record(c.entry, outcome, reason) // the entry of its beginning stands for it meanwhile
+	c.awaitEntry()
+}
+
+// recordStrangers returns what the guard tells of requests with no valid token. Any use of one that
+// was valid once is recorded. Others' reads are not, and their changes cannot crowd the former out.
+func (s *Server) recordStrangers() func(*http.Request, caller, error) {
+	unknown, known := rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst), rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst)
+	return func(r *http.Request, who caller, why error) {
+		asked, _ := ruleFor(r.Method+" "+r.URL.Path, r)
+		limiter := known
+		switch {
+		case who.name == access.UnknownName:
+			limiter = unknown
+		case asked.change == "":
+			asked.change = "connect"
+		}
+		if asked.change != "" && limiter.Allow() {
+			e := s.newEntry(r, who, asked)
+			e.Pool = audit.Strangers
+			reason, _, _ := strings.Cut(plainError(why).Error(), ";") // without the advice
+			_, _ = s.record(e, audit.Refused, reason)
+		}
+	}
+}
+
+// auditedText names the only fields whose text is recorded. Bytes never are.
+var auditedText = []protoreflect.Name{"name", "id", "mode", "nodes", "role", "functions", "secrets", "hosts", "calls"}
+
+// detailsOf words a request's numbers, switches, times and names.
+func detailsOf(request any) string {
+	message, ok := request.(proto.Message)
+	if !ok {
+		return ""
+	}
+	var words []string
+	m, fields := message.ProtoReflect(), message.ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); m.Has(field) {
+			words = append(words, detailOf(field, m.Get(field)))
+		}
+	}
+	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " ")
+}
+
+func detailOf(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
+	if field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.StringKind && !slices.Contains(auditedText, field.Name()) {
+		return ""
+	}
+	var items []string
+	switch {
+	case field.IsMap() && field.MapValue().Kind() == protoreflect.Int32Kind:
+		for key, item := range value.Map().Range {
+			items = append(items, key.String()+":"+item.String())
+		}
+		slices.Sort(items)
+	case field.IsList() && field.Message() == nil:
+		for i := range value.List().Len() {
+			items = append(items, value.List().Get(i).String())
+		}
+	case field.Message() == nil:
+		items = []string{value.String()}
+	case !field.IsList() && !field.IsMap():
+		switch inner := value.Message().Interface().(type) {
+		case *durationpb.Duration:
+			items = []string{inner.AsDuration().Round(time.Millisecond).String()}
+		case *timestamppb.Timestamp:
+			items = []string{inner.AsTime().Format(time.RFC3339)}
+		case *apiv1.Window, *apiv1.Grant:
+			return detailsOf(inner)
+		}
+	}
+	if len(items) == 0 {
+		return ""
+	}
+	return string(field.Name()) + "=" + strings.Join(items, ",")
+}
+
+// Audit implements AccessService.
+func (s *Server) Audit(ctx context.Context, request *apiv1.AuditRequest) (*apiv1.AuditResponse, error) {
+	// The nodes are asked first, since entries move from them to etcd.
+	waiting, unreachable := askEach(ctx, s.config.Catalog.View().Members, func(_ context.Context, node string) (entries []audit.Entry, _ error) {
+		if node == s.config.Name {
+			return s.audit.Waiting(), nil
+		}
+		err := s.config.Peers.getJSON(node, auditPath, nodePatience, &entries)
+		return entries, err
+	})
+	response := &apiv1.AuditResponse{Unreachable: unreachable, CatalogError: s.catchUp(ctx)}
+	entries := slices.Concat(waiting...)
+	if response.CatalogError == "" {
+		ctx, cancel := context.WithTimeout(ctx, writePatience)
+		defer cancel()
+		stored, err := s.config.Catalog.AuditEntries(ctx)
+		if err != nil {
+			response.CatalogError = err.Error()
+		}
+		entries = append(entries, stored...)
+	}
+	who, now := callerOf(ctx), s.config.Clock.Now()
+	entries = slices.DeleteFunc(audit.Merge(entries), func(e audit.Entry) bool {
+		return !who.Covers(e.Function) || request.Function != "" && e.Function != request.Function ||
+			request.Token != "" && e.Token != request.Token || request.Within != nil && now.Sub(e.Time) > request.Within.AsDuration()
+	})
+	if request.Last > 0 {
+		entries = entries[max(0, len(entries)-int(request.Last)):]
+	}
+	for _, e := range entries {
+		response.Entries = append(response.Entries, &apiv1.AuditEntry{
+			Id: e.ID, Time: timestamppb.New(e.Time), Token: e.Token, From: e.From, Node: e.Node,
+			Action: e.Action, Function: e.Function, Details: e.Details, Outcome: string(e.Outcome), Reason: e.Reason,
+		})
+	}
+	return response, nil
+}
+
+// shareEntries prefers nodes of other sites, but always asks one of this site too, which may be all that it reaches.
+func (s *Server) shareEntries(ctx context.Context, entries []audit.Entry) {
+	var near, far []catalog.Member
+	members := s.config.Catalog.View().Members
+	for _, i := range rand.Perm(len(members)) {
+		if m := members[i]; m.Site != s.config.Site {
+			far = append(far, m)
+		} else if m.Name != s.config.Name {
+			near = append(near, m)
+		}
+	}
+	first := min(len(near), 1)
+	others := slices.Concat(near[:first], far, near[first:])
+	body, _ := json.Marshal(entries) // plain data
+	ctx, cancel := context.WithTimeout(ctx, sharePatience)
+	defer cancel()
+	askEach(ctx, others[:min(len(others), auditCopies)], func(ctx context.Context, node string) (bool, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, peerURL(node)+auditPath, bytes.NewReader(body))
+		if err != nil {
+			return false, err
+		}
+		response, err := s.config.Peers.http.Do(request)
+		if err != nil {
+			return false, err
+		}
+		return true, response.Body.Close()
+	})
+}
+
+func (s *Server) adoptEntries(w http.ResponseWriter, r *http.Request) {
+	var entries []audit.Entry
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAnswerBytes)).Decode(&entries)
+	if err == nil {
+		err = s.audit.Adopt(entries)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forktree/forktree/internal/control/access"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/peer/identity"
+)
+
+// CreateToken implements AccessService.
+func (s *Server) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequest) (*apiv1.CreateTokenResponse, error) {
+	kept := access.Token{Name: request.Name, Grant: request.Grant.Native(), Created: s.config.Clock.Now().UTC(), CreatedBy: callerOf(ctx).name}
+	if err := cmp.Or(access.CheckName(kept.Name), kept.Validate()); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if request.Expires != nil {
+		if request.Expires.AsDuration() <= 0 {
+			return nil, errorf(connect.CodeInvalidArgument, "a token must expire in the future")
+		}
+		kept.Expires = kept.Created.Add(request.Expires.AsDuration())
+	}
+	token, err := identity.NewNamedToken(s.config.Token)
+	if err != nil {
+		return nil, err
+	}
+	err = s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
+		view := s.config.Catalog.View()
+		if view.CheckFormats() != nil {
+			return errors.New("some nodes run an older version of forktree, and would refuse the token; upgrade them first")
+		}
+		kept.Hash, kept.Issuer = s.keyring.issuer(view).Hash(token), s.keyring.issuer(view).ID()
+		valid := func(other access.Token) bool { return s.keyring.state(view, other) == access.Valid }
+		if err := s.config.Catalog.PutToken(ctx, cmd, kept, valid); err != nil {
+			return err
+		}
+		if s.config.Catalog.View().Tokens[kept.Name].Hash != kept.Hash { // another copy of the command came first
+			return errors.New("the token was created, but the answer that held it was lost; revoke it, and create it again")
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.CreateTokenResponse{Token: token, Unreachable: s.spread(ctx)}, nil
+}
+
+// RevokeToken implements AccessService.
+func (s *Server) RevokeToken(ctx context.Context, request *apiv1.RevokeTokenRequest) (*apiv1.RevokeTokenResponse, error) {
+	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
+		return s.config.Catalog.RevokeToken(ctx, cmd, request.Name)
+	})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, errorf(connect.CodeNotFound, "no token is named %q; `forktree token list` shows those that are", request.Name)
+	} else if err != nil {
+		return nil, err
+	}
+	// A token may revoke itself, which ends ctx.
+	return &apiv1.RevokeTokenResponse{Name: request.Name, Unreachable: s.spread(context.WithoutCancel(ctx))}, nil
+}
+
+// Tokens implements AccessService.
+func (s *Server) Tokens(ctx context.Context, _ *apiv1.TokensRequest) (*apiv1.TokensResponse, error) {
+	response := &apiv1.TokensResponse{CatalogError: s.catchUp(ctx)}
+	view := s.config.Catalog.View()
+	for _, name := range slices.Sorted(maps.Keys(view.Tokens)) {
+		token := view.Tokens[name]
+		described := &apiv1.Token{
+			Name: name, Grant: apiv1.NewGrant(token.Grant), State: string(s.keyring.state(view, token)),
+			Created: timestamppb.New(token.Created), CreatedBy: token.CreatedBy,
+		}
+		if !token.Expires.IsZero() {
+			described.Expires = timestamppb.New(token.Expires)
+		}
+		response.Tokens = append(response.Tokens, described)
+	}
+	return response, nil
+}
