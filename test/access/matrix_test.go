@@ -47,6 +47,7 @@ var expected = map[string]expectation{
 	"ReleaseService.Revisions":     {"viewer", true, ofFunction},
 	"ReleaseService.Windows":       {"viewer", true, ofFunction},
 	"ReleaseService.SetTraffic":    {"deployer", true, ofFunction},
+	"ReleaseService.Set":           {"deployer", true, ofFunction},
 	"ReleaseService.Refresh":       {"deployer", true, ofFunction},
 	"ReleaseService.AddWindow":     {"deployer", true, `{"window":` + ofFunction + `}`},
 	"ReleaseService.RemoveWindow":  {"deployer", true, ofFunction},

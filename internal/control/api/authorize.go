@@ -113,7 +113,10 @@ func (r rule) check(grant access.Grant, view *catalog.View, request any) error {
 
 // checkReach keeps a limited token from getting at other functions through its own.
 func checkReach(grant access.Grant, view *catalog.View, request any) error {
-	if request, ok := request.(*apiv1.DeployRequest); ok {
+	switch request := request.(type) {
+	case *apiv1.SetRequest:
+		return reachOf(grant, view).CheckPriority(int(request.GetPriority()))
+	case *apiv1.DeployRequest:
 		fn := manifestOf(request)
 		return cmp.Or(reachOf(grant, view).CheckManifest(fn), checkSharedLimits(grant, view, fn))
 	}

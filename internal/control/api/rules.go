@@ -54,6 +54,7 @@ var rules = map[string]rule{
 	apiv1.FleetServiceOrderScaleProcedure:     {role: access.Deployer, scope: oneFunction, change: "scale", onlyRefusals: true},
 	apiv1.FleetServiceScaleProcedure:          {role: access.Deployer, scope: oneFunction, change: "scale"},
 	apiv1.ReleaseServiceSetTrafficProcedure:   {role: access.Deployer, scope: oneFunction, change: "traffic"},
+	apiv1.ReleaseServiceSetProcedure:          {role: access.Deployer, scope: oneFunction, change: "set"},
 	apiv1.ReleaseServiceRefreshProcedure:      {role: access.Deployer, scope: oneFunction, change: "snapshot"},
 	apiv1.ReleaseServiceAddWindowProcedure:    {role: access.Deployer, scope: oneFunction, change: "schedule add"},
 	apiv1.ReleaseServiceRemoveWindowProcedure: {role: access.Deployer, scope: oneFunction, change: "schedule remove"},
