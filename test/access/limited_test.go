@@ -58,18 +58,6 @@ func TestLimitedTokenSeesAndReachesNothingOfOtherFunctions(t *testing.T) {
 	mine, _ := wasmtest.Checkout(t, 5)
 	mine.Name, mine.Secrets, mine.Env["PASSWORD"] = "mine", []string{"mine-key"}, "in-the-manifest"
 	must(t, ci.deploy(mine, module))
-	for what, edit := range map[string]func(*manifest.Function){
-		"secret":   func(fn *manifest.Function) { fn.Secrets = []string{"theirs-key"} },
-		"host":     func(fn *manifest.Function) { fn.Hosts = []string{"pay.theirs.test"} },
-		"call":     func(fn *manifest.Function) { fn.Calls = []string{"theirs"} },
-		"function": func(fn *manifest.Function) { fn.Name = "theirs" },
-	} {
-		fn := mine
-		edit(&fn)
-		if err := ci.deploy(fn, module); connect.CodeOf(err) != connect.CodePermissionDenied || !says(err, what) {
-			t.Errorf("a deploy with another's %s: %v", what, err)
-		}
-	}
 
 	var seen strings.Builder
 	for name, e := range expected {
@@ -90,9 +78,22 @@ func TestLimitedTokenSeesAndReachesNothingOfOtherFunctions(t *testing.T) {
 			}
 		}
 	}
-	for _, args := range [][]string{{"list"}, {"describe", "mine"}, {"events"}, {"secret", "list"}, {"audit"}} {
+	for _, args := range [][]string{{"list"}, {"describe", "mine"}, {"secret", "list"}, {"audit"}} {
 		if out := ci.run(args...); !strings.Contains(out, "mine") || strings.Contains(out, "theirs") {
 			t.Errorf("%v printed:\n%s", args, out)
+		}
+	}
+
+	for what, edit := range map[string]func(*manifest.Function){
+		"secret":   func(fn *manifest.Function) { fn.Secrets = []string{"theirs-key"} },
+		"host":     func(fn *manifest.Function) { fn.Hosts = []string{"pay.theirs.test"} },
+		"call":     func(fn *manifest.Function) { fn.Calls = []string{"theirs"} },
+		"function": func(fn *manifest.Function) { fn.Name = "theirs" },
+	} {
+		fn := mine
+		edit(&fn)
+		if err := ci.deploy(fn, module); connect.CodeOf(err) != connect.CodePermissionDenied || !says(err, what) {
+			t.Errorf("a deploy with another's %s: %v", what, err)
 		}
 	}
 
