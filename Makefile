@@ -19,7 +19,8 @@ dist:
 	deploy/package/build.sh bin/forktree dist
 
 # The packages that run many clusters or servers, which take most of the time.
-LONG := /test/(bots|calls|conformance|e2e|faults|images|install|netns|ops|process|servers|starts|web)$$|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
+LONG := /test/(access|bots|calls|conformance|e2e|faults|images|install|netns|ops|process|rehearse|servers|starts|upgrade|watch|web)$$
+LONG := $(LONG)|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
 # Of those, these count the buyers that an attack costs and the bytes that a copy takes. Both
 # depend on the nodes having processors, so they run when the others have ended.
 APART := /test/(bots|netns)$$
@@ -41,7 +42,7 @@ lint:
 	go vet ./...
 	GOOS=wasip1 GOARCH=wasm go vet ./sdk/...
 
-# Runs staticcheck on what is new; see .golangci.yaml. It needs the repository's history.
+# Runs staticcheck; see .golangci.yaml.
 lint-new:
 	go run $(LINTER) run ./...
 

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/control/api/client"
+	"github.com/forktree/forktree/internal/sys/version"
 )
 
 // Exit codes.
@@ -50,7 +51,7 @@ func Run(root *cobra.Command) int {
 // NewProgram returns the root command of a program, with no subcommands yet.
 func NewProgram(name, short string) *cobra.Command {
 	cobra.EnableCommandSorting = false
-	return &cobra.Command{Use: name, Short: short, Version: version(), SilenceErrors: true, SilenceUsage: true}
+	return &cobra.Command{Use: name, Short: short, Version: version.String(), SilenceErrors: true, SilenceUsage: true}
 }
 
 // Root returns the forktree program.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -77,7 +78,7 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	table := newTable(w)
 	defer table.Flush()
-	fmt.Fprintln(table, "NODE\tSITE\tGATEWAY\tSTATE\tINSTANCES\tIMAGES\tSTANDBY\tDISK CACHE\tLINKS\tROLES")
+	fmt.Fprintln(table, "NODE\tSITE\tGATEWAY\tSTATE\tINSTANCES\tIMAGES\tSTANDBY\tDISK CACHE\tLINKS\tVERSION\tROLES")
 	for _, member := range status.Members {
 		fmt.Fprintf(table, "%s\t%s\t%s\t", member.Name, member.Site, member.GatewayUrl)
 		node := answers[member.Name]
@@ -86,7 +87,7 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 			if member.Fenced {
 				state = "fenced"
 			}
-			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t\n", state)
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\t\n", state)
 			continue
 		}
 		used, free := node.Depot.GetSlotsUsed(), node.Depot.GetSlotsFree()
@@ -96,9 +97,9 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 		} else if node.Unconfirmed {
 			state = "forwarding"
 		}
-		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%s\t%d/%s\t%d/%d\t%s\n", state, len(node.Instances), member.Room, len(node.Images),
+		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%s\t%d/%s\t%d/%d\t%s\t%s\n", state, len(node.Instances), member.Room, len(node.Images),
 			node.StandbyBytes>>20, megabytes(node.StandbyLimitBytes), node.CacheBytes>>20, megabytes(node.CacheLimitBytes),
-			used, used+free, roles(node))
+			used, used+free, cmp.Or(node.Version, "0.2"), roles(node))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/diskcache"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/sys/version"
 )
 
 // NodeStatus implements NodeService.
@@ -24,7 +25,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		maps.DeleteFunc(traffic, func(id snapshot.ID, _ map[string]int64) bool { return unasked(id) })
 	}
 	status := &apiv1.NodeStatusResponse{
-		Name: s.config.Name, Site: s.config.Site, Started: timestamppb.New(s.started),
+		Name: s.config.Name, Site: s.config.Site, Version: version.String(), Started: timestamppb.New(s.started),
 		Planner: state.Planner, LeadsPlanners: state.Leads, LeadsEtcd: s.config.Catalog.IsLeader(),
 		Lead: state.Lead, ReachesThroughOthers: state.ReachesThroughOthers, UnreachableSites: state.UnreachableSites,
 		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,

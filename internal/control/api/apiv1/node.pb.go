@@ -81,6 +81,8 @@ type NodeStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Of the program. Nodes of 0.2 give none.
+	Version string `protobuf:"bytes,150,opt,name=version,proto3" json:"version,omitempty"`
 	// The node that this one takes for its site's planner.
 	Planner string `protobuf:"bytes,3,opt,name=planner,proto3" json:"planner,omitempty"`
 	// Other sites' planners report to this node.
@@ -171,6 +173,13 @@ func (x *NodeStatusResponse) GetName() string {
 func (x *NodeStatusResponse) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *NodeStatusResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
 	}
 	return ""
 }
@@ -1991,10 +2000,11 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"T\n" +
 	"\x11NodeStatusRequest\x12#\n" +
 	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\x12\x1a\n" +
-	"\bfunction\x18\x02 \x01(\tR\bfunction\"\x9d\v\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\"\xb8\v\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x19\n" +
+	"\aversion\x18\x96\x01 \x01(\tR\aversion\x12\x18\n" +
 	"\aplanner\x18\x03 \x01(\tR\aplanner\x12%\n" +
 	"\x0eleads_planners\x18\x04 \x01(\bR\rleadsPlanners\x12\x1d\n" +
 	"\n" +

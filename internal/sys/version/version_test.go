@@ -1,4 +1,4 @@
-package cli
+package version
 
 import (
 	"os"
@@ -21,7 +21,7 @@ func TestVersionNamesTheReleaseAndTheCommit(t *testing.T) {
 }
 
 func TestReleaseIsTheChangelogsNewest(t *testing.T) {
-	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	changelog, err := os.ReadFile("../../../CHANGELOG.md")
 	if err != nil {
 		t.Fatal(err)
 	}
