@@ -67,7 +67,7 @@ func (m *meter) look() (u Usage) {
 			continue
 		}
 		folders, parents[pid] = append(folders, folder), int(field(status, "PPid"))
-		u.Anonymous += (field(status, "RssAnon") + field(status, "VmSwap")) << 10
+		u.Anonymous += anonymousBytes(status)
 		u.Tasks += field(status, "Threads")
 		if bytes.Contains(status, []byte("\nState:\tZ")) {
 			u.Zombies++
@@ -77,27 +77,50 @@ func (m *meter) look() (u Usage) {
 	if len(parents) > 1 {
 		m.looks++
 		if m.looks%sharedEvery == 0 || max(u.Anonymous-m.sum, m.sum-u.Anonymous) > sharedDrift || u.Bytes()-m.excess > m.limit {
-			m.sum, m.excess = u.Anonymous, u.Anonymous-proportionalBytes(parents)
+			m.sum, m.excess = u.Anonymous, u.Anonymous-proportionalBytes(withOwnMemory(parents), readProc)
 		}
 		u.Anonymous = max(u.Anonymous-m.excess, 0)
 	}
 	return u
 }
 
-// proportionalBytes adds up the anonymous memory of processes, given with their parents. Each has
-// its share of a page, and none if it runs in its parent's memory, as it does between vfork and exec.
-func proportionalBytes(parents map[int]int) (total int64) {
+func anonymousBytes(status []byte) int64 {
+	return (field(status, "RssAnon") + field(status, "VmSwap")) << 10
+}
+
+func readProc(pid int, name string) ([]byte, error) {
+	return os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))
+}
+
+// withOwnMemory takes processes with their parents, and leaves out any that runs in its parent's memory, as it does between vfork and exec.
+func withOwnMemory(parents map[int]int) (pids []int) {
 	const compareMemory = 1 // KCMP_VM
 	for pid, parent := range parents {
-		if order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(pid), uintptr(parent), compareMemory, 0, 0, 0); errno == 0 && order == 0 {
-			continue
+		if order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(pid), uintptr(parent), compareMemory, 0, 0, 0); errno != 0 || order != 0 {
+			pids = append(pids, pid)
 		}
-		rollup, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
-		if err != nil { // it has ended, or else counts in full
-			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-			total += (field(status, "RssAnon") + field(status, "VmSwap")) << 10
+	}
+	return pids
+}
+
+// proportionalBytes adds up the anonymous memory of processes, each with its share of a page.
+//
+// They are read one by one. One that then exits, or runs another program, leaves its share to those that are
+// read later, and so it would count twice. So none counts for more than it still has once all have been read.
+func proportionalBytes(pids []int, read func(pid int, name string) ([]byte, error)) (total int64) {
+	shares := map[int]int64{}
+	for _, pid := range pids {
+		if rollup, err := read(pid, "smaps_rollup"); err == nil { // or else it has ended, or counts in full
+			shares[pid] = (field(rollup, "Pss_Anon") + field(rollup, "SwapPss")) << 10
 		}
-		total += (field(rollup, "Pss_Anon") + field(rollup, "SwapPss")) << 10
+	}
+	for _, pid := range pids {
+		status, _ := read(pid, "status") // it may just have ended
+		size := anonymousBytes(status)
+		if share, known := shares[pid]; known {
+			size = min(size, share)
+		}
+		total += size
 	}
 	return total
 }
