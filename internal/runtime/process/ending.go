@@ -50,8 +50,15 @@ func (in *instance) Stop() {
 	in.stopping = true
 }
 
+// A server may tidy up after its last request for one such part of its grace, and gets SIGTERM only then. A signal
+// in the midst of that can be lost: Python ignores what a handler raises within a finalizer, even sys.exit.
+const tidyingPart = 40
+
 func (in *instance) terminate() {
 	in.kept.end() // a server may wait for them to close
+	if in.dismissal.Load() == nil {
+		in.awaitIdleThreads(in.fn.Grace / tidyingPart)
+	}
 	defer time.AfterFunc(in.fn.Grace, func() {
 		if in.cell.Err() == nil && in.fn.Grace > 0 {
 			fmt.Fprintf(in.output, "forktree: this instance is killed, and its work cut off, since it is still running %v after SIGTERM; see grace\n", in.fn.Grace)

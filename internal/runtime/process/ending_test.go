@@ -56,6 +56,26 @@ signal.signal(signal.SIGTERM, flush)`, port)
 	}
 }
 
+// Python ignores what a signal's handler raises in a finalizer. This one computes for 30 ms after the last answer.
+func TestSIGTERMWaitsUntilAServerHasTidiedUpAfterItsLastRequest(t *testing.T) {
+	s := warmUnruly(t, `import signal, sys
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+http.server.ThreadingHTTPServer = http.server.HTTPServer
+class Cart:
+    def __del__(self):
+        until = time.thread_time() + 0.03
+        while time.thread_time() < until: pass`)
+	s.fn.Grace = 10 * time.Minute // so that a slow machine does not use up the wait
+	in := s.clone(s.whole())
+	expect(t, in, "cart = Cart()", "")
+	in.Stop()
+	select {
+	case <-in.Gone():
+	case <-time.After(time.Minute):
+		t.Error("the server has missed its SIGTERM")
+	}
+}
+
 func TestCloneThatIgnoresSIGTERMIsKilledAfterItsGrace(t *testing.T) {
 	s := warmUnruly(t, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)`)
 	s.fn.Grace = 300 * time.Millisecond

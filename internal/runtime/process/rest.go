@@ -23,13 +23,22 @@ const (
 // awaitRest waits until no thread has work and no call waits for its answer. It
 // returns false if the instance ends first, or ctx, or limit.
 func (in *instance) awaitRest(ctx context.Context, limit time.Duration) bool {
+	return in.awaitQuiet(ctx, limit, in.calls.Busy)
+}
+
+// awaitIdleThreads is awaitRest without the calls, since a long poll never ends.
+func (in *instance) awaitIdleThreads(limit time.Duration) {
+	in.awaitQuiet(in.runtime.ctx, limit, func() bool { return false })
+}
+
+func (in *instance) awaitQuiet(ctx context.Context, limit time.Duration, waits func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	began := time.Now()
 	for quiet, before := 0, int64(0); in.cell.Err() == nil; {
 		noneRan := in.timeLook()
 		busy, faults := in.cell.Activity()
-		if quiet++; busy || in.calls.Busy() {
+		if quiet++; busy || waits() {
 			quiet = 0
 		} else if faults != before {
 			quiet, before = 1, faults

@@ -100,7 +100,7 @@ func (w *warmup) watchTimers(ctx context.Context, t *template, parent parentEvid
 		return e, in.postMortem("trying a clone with its clock moved a month ahead, as an old snapshot's is", err)
 	}
 	if mayCall {
-		in.Stop()
+		in.dismiss(errKilled)
 		select {
 		case <-in.gone:
 		case <-time.After(flushTime):
