@@ -1,5 +1,9 @@
 package report
 
+import (
+	"github.com/forktree/forktree/internal/telemetry/score"
+)
+
 // A Work is what a node's process has done, since it started or in some span.
 type Work struct {
 	CPUSeconds float64 `json:"cpu_s"`
@@ -41,7 +45,7 @@ func (c *CopyCost) Merge(other CopyCost) {
 // copies, so its requests are taken off at what they cost at other times. The
 // answer is nil if less than an image moved, or if that correction is the larger part.
 func (c CopyCost) PerImage(images float64) *float64 {
-	serving := float64(c.Copying.Requests) * ratio(c.Other.CPUSeconds, float64(c.Other.Requests))
+	serving := float64(c.Copying.Requests) * score.Ratio(c.Other.CPUSeconds, float64(c.Other.Requests))
 	copying := c.Copying.CPUSeconds - serving
 	if images < 0.99 || copying <= serving || c.Copying.Requests > 0 && c.Other.Requests == 0 {
 		return nil

@@ -1,6 +1,10 @@
 package report
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/forktree/forktree/internal/telemetry/score"
+)
 
 func TestCopyCostLeavesOutRequests(t *testing.T) {
 	var c CopyCost
@@ -20,10 +24,10 @@ func TestCopyCostLeavesOutRequests(t *testing.T) {
 
 func TestRecoveredIsTheEndOfTheLastBadStep(t *testing.T) {
 	good, bad := Counts{Good: 99, Late: 1}, Counts{Good: 98, Refused: 2}
-	if got := recovered([]Counts{bad, good, bad, {}, good}); got != 0.3 {
+	if got := score.Recovered([]Counts{bad, good, bad, {}, good}); got != 0.3 {
 		t.Errorf("got %v", got)
 	}
-	if got := recovered([]Counts{good, {}}); got != 0 {
+	if got := score.Recovered([]Counts{good, {}}); got != 0 {
 		t.Errorf("with no bad step, got %v", got)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
 // A LoggedEvent is an event and the node that logged it.
@@ -51,7 +52,7 @@ func CountForks(events []LoggedEvent) Forks {
 func CloneTimes(events []LoggedEvent) (times []float64) {
 	for _, e := range events {
 		if e.Kind == event.InstanceReady && e.Mode == event.ModeLocal {
-			times = append(times, millis(e.Took))
+			times = append(times, score.Millis(e.Took))
 		}
 	}
 	return times

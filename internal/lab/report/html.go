@@ -10,20 +10,22 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/telemetry/plot"
 )
 
 //go:embed page.html
 var pageSource string
 
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"percent":  percent,
-	"rounded":  rounded,
+	"percent":  plot.Percent,
+	"rounded":  plot.Rounded,
 	"optional": optional,
-	"grouped":  grouped,
-	"count":    func(n int) string { return grouped(int64(n)) },
+	"grouped":  plot.Grouped,
+	"count":    func(n int) string { return plot.Grouped(int64(n)) },
 	"number":   func(index int) int { return index + 1 },
 	"isFault":  func(do string) bool { return scenario.Action(do).IsFault() },
 	"some":     some,
+	"style":    plot.Style,
 }).Parse(pageSource))
 
 // A page is what page.html is filled from.
@@ -62,7 +64,7 @@ func (r *Report) HTML() ([]byte, error) {
 		{"No node holds more links than it has slots", r.Promises.LinkSlots},
 	}}
 	if len(r.Network.Links) > 0 {
-		p.Links = template.HTML(r.linkChart().svg())
+		p.Links = template.HTML(r.linkChart().SVG())
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Functions)) {
 		p.Sections = append(p.Sections, r.section(name))
@@ -82,9 +84,9 @@ func (r *Report) section(name string) section {
 		Function: f, Name: name, Capacity: f.capacityText(), Cost: f.costText(),
 		Figures:   slices.Collect(slices.Chunk(figures, (len(figures)+1)/2)),
 		Copies:    f.copyTable(),
-		Load:      template.HTML(r.loadChart(f).svg()),
-		Instances: template.HTML(r.instanceChart(f).svg()),
-		Latency:   template.HTML(r.latencyChart(f).svg()),
+		Load:      template.HTML(r.run().Load(f.Timeline).SVG()),
+		Instances: template.HTML(r.run().Instances(f.Timeline, f.Quota).SVG()),
+		Latency:   template.HTML(r.run().Latency(f.Timeline, r.DeadlineMS).SVG()),
 	}
 	if len(f.Tree) > maxNodeRows {
 		s.Tree, s.AllRows = template.HTML(siteTree(f.Tree)), template.HTML(nodeTree(f.Tree))

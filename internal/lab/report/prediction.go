@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
 // A Placement is the time from a planner's choice of a node until the node had the whole
@@ -38,7 +39,7 @@ func judgePredictions(placements []Placement) *Prediction {
 	}
 	errors := make([]float64, len(placements))
 	for i, p := range placements {
-		errors[i] = 100 * ratio(math.Abs(p.PredictedS-p.ActualS), p.ActualS)
+		errors[i] = 100 * score.Ratio(math.Abs(p.PredictedS-p.ActualS), p.ActualS)
 	}
 	slices.Sort(errors)
 	return &Prediction{(errors[(len(errors)-1)/2] + errors[len(errors)/2]) / 2, placements}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
 // StaleAfter is how long after a publish event an answer may still come from the data before it.
@@ -131,10 +133,10 @@ func (f FunctionTally) withStaleAsLate(published map[int]map[int]PublishObservat
 			continue
 		}
 		change := Counts{Good: -count, Late: count}
-		f.Steps[group.step].add(change)
+		f.Steps[group.step].Add(change)
 		if group.scored >= 0 {
-			f.Scored[group.scored].add(change)
-			f.Sites[group.site].add(change)
+			f.Scored[group.scored].Add(change)
+			f.Sites[group.site].Add(change)
 		}
 	}
 	return &f
@@ -185,10 +187,10 @@ func (v *VersionTally) freshAfter(version int, at time.Duration, steps int) *flo
 			}
 		}
 	}
-	fresh, last := at, max(0, steps-stepsPerSecond)
+	fresh, last := at, max(0, steps-score.StepsPerSecond)
 	for from := min(int(at/Step), last); from <= last; from++ {
 		var older, answers int64
-		for step := from; step < min(from+stepsPerSecond, steps); step++ {
+		for step := from; step < min(from+score.StepsPerSecond, steps); step++ {
 			older, answers = older+old[step], answers+all[step]
 		}
 		if 100*older > answers {

@@ -115,18 +115,6 @@ type Second struct {
 	Instances int   `json:"instances"` // the most at any moment in it
 }
 
-// Timeline is what the charts draw: one value for each step of the run.
-type Timeline struct {
-	StepS     float64   `json:"step_s"`
-	Offered   []float64 `json:"offered_rps"`
-	Good      []float64 `json:"good_rps"`
-	Instances []float64 `json:"instances"`
-
-	LatencyStepS float64   `json:"latency_step_s"`
-	P50MS        []float64 `json:"p50_ms"` // 0 where nothing was answered
-	P99MS        []float64 `json:"p99_ms"`
-}
-
 // Forks counts new instances by how they got their memory.
 type Forks struct {
 	Local int `json:"local"`

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
 // Set this to look at the pages after changing them. It is off because no check needs the files. It has no measurement or
@@ -58,7 +59,9 @@ func TestFigures(t *testing.T) {
 	add(1, 1, 11000*ms, 4*ms, Good)
 
 	r := Build(s, tally, Observations{Functions: map[string]FunctionObservations{"checkout": {
-		Instances:  []InstanceSample{{-time.Second, 90}, {time.Second, 4}, {3 * time.Second, 10}, {13 * time.Second, 99}},
+		Instances: []InstanceSample{
+			{At: -time.Second, Count: 90}, {At: time.Second, Count: 4}, {At: 3 * time.Second, Count: 10}, {At: 13 * time.Second, Count: 99},
+		},
 		Executions: 9913,
 		Tree:       []Holder{{Node: "a"}, {Node: "b", Parent: "a"}, {Node: "c", Parent: "b"}},
 	}}})
@@ -152,7 +155,7 @@ func TestReportHasTheAgreedNames(t *testing.T) {
 
 func TestQuantilesAgreeWithSorting(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
-	h := Histogram{Bits: fineBits}
+	h := Histogram{Bits: score.FineBits}
 	all := make([]time.Duration, 100_000)
 	for i := range all {
 		all[i] = time.Duration(math.Exp(r.NormFloat64()*2) * float64(20*ms))
@@ -244,7 +247,7 @@ func madeUpRun(t *testing.T, name, policy string, trail time.Duration) *Report {
 	var seen FunctionObservations
 	o := Observations{Policy: policy, Testbed: Simulated, Notes: []string{"made up <script>"}, ScaleOuts: []ScaleOut{{"checkout", 64, 64, "ready", 0.81, ""}}}
 	for at := time.Duration(0); at < s.Duration(); at += Step {
-		seen.Instances = append(seen.Instances, InstanceSample{at, int(traffic.Rate(max(at-trail, 0)) * 0.0036)})
+		seen.Instances = append(seen.Instances, InstanceSample{At: at, Count: int(traffic.Rate(max(at-trail, 0)) * 0.0036)})
 		use := 9500 * math.Exp(-math.Pow(2*(at-s.Score.From).Seconds()-1, 4))
 		o.Network.Links = append(o.Network.Links, LinkSample{at.Seconds(), use, use * 0.9, use * 0.7})
 	}
@@ -320,11 +323,11 @@ func BenchmarkAdd(b *testing.B) {
 func TestASpellWithoutBuyersIsNotCapacity(t *testing.T) {
 	idle, refused, good := Counts{}, Counts{Refused: 5}, Counts{Good: 5}
 	steps := slices.Concat(slices.Repeat([]Counts{idle}, 20), slices.Repeat([]Counts{refused}, 10), slices.Repeat([]Counts{idle}, 20))
-	if at := capacity(steps); at != nil {
+	if at := score.Capacity(steps); at != nil {
 		t.Errorf("a fleet that answered nobody had capacity at %v s", *at)
 	}
 	thin := slices.Concat(steps[:30], slices.Repeat([]Counts{good, idle}, 5))
-	if at := capacity(thin); at == nil || *at != 3 {
+	if at := score.Capacity(thin); at == nil || *at != 3 {
 		t.Errorf("with a buyer in every other step, capacity should come at 3 s: %v", at)
 	}
 }

@@ -7,73 +7,23 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
-// An Outcome is how a buyer's checkout ended, after any retries.
-type Outcome uint8
-
-const (
-	Good       Outcome = iota // a correct answer within the deadline
-	Late                      // a correct answer after it
-	Refused                   // turned away as overload
-	Failed                    // any other explicit error, a broken connection included
-	Wrong                     // an answer that the oracle rejects
-	Unanswered                // nothing by the end of the run
-	outcomes
+// A report is made of package score's counts.
+type (
+	Outcome        = score.Outcome
+	Counts         = score.Counts
+	Histogram      = score.Histogram
+	Timeline       = score.Timeline
+	InstanceSample = score.InstanceSample
 )
 
-func (o Outcome) String() string {
-	if o >= outcomes {
-		return fmt.Sprintf("outcome(%d)", uint8(o))
-	}
-	return [...]string{"good", "late", "refused", "failed", "wrong", "unanswered"}[o]
-}
-
-// Counts holds a number of buyers for each Outcome.
-type Counts [outcomes]int64
-
-// Offered is the number of buyers, whatever became of them.
-func (c Counts) Offered() int64 {
-	var sum int64
-	for _, n := range c {
-		sum += n
-	}
-	return sum
-}
-
-// LostPct is the percentage of buyers whose outcome was not Good.
-func (c Counts) LostPct() float64 {
-	return 100 * ratio(float64(c.Offered()-c[Good]), float64(c.Offered()))
-}
-
-func (c *Counts) add(other Counts) {
-	for o, n := range other {
-		c[o] += n
-	}
-}
-
-func sum(counts []Counts) Counts {
-	var total Counts
-	for _, c := range counts {
-		total.add(c)
-	}
-	return total
-}
-
-func ratio(a, b float64) float64 {
-	if b == 0 {
-		return 0
-	}
-	return a / b
-}
-
+// These are package score's too.
 const (
-	// Step is the resolution of a tally in time.
-	Step           = 100 * time.Millisecond
-	stepsPerSecond = int(time.Second / Step)
-	// maxSlices bounds the latency histograms kept over time, which would
-	// otherwise be most of a tally's size.
-	maxSlices = 64
+	Good, Late, Refused       = score.Good, score.Late, score.Refused
+	Failed, Wrong, Unanswered = score.Failed, score.Wrong, score.Unanswered
+	Step, MaxLag              = score.Step, score.MaxLag
 )
 
 // A Tally counts what became of buyers, by the time they were due. The tallies
@@ -104,19 +54,19 @@ type FunctionTally struct {
 
 // NewTally returns an empty tally for a run of s.
 func NewTally(s *scenario.Scenario) *Tally {
-	steps := spans(s.Duration(), Step)
+	steps := score.Spans(s.Duration(), Step)
 	t := &Tally{
 		Scenario: s.Name, Seed: s.Seed, Deadline: s.Deadline, Score: s.Score,
-		Slice: Step * time.Duration((steps+maxSlices-1)/maxSlices),
-		Lag:   Histogram{Bits: fineBits},
+		Slice: score.SliceOf(s.Duration()),
+		Lag:   Histogram{Bits: score.FineBits},
 	}
 	for i, f := range s.Functions {
 		t.Functions = append(t.Functions, FunctionTally{
 			Steps:           make([]Counts, steps),
-			Scored:          make([]Counts, spans(s.Score.To-s.Score.From, Step)),
+			Scored:          make([]Counts, score.Spans(s.Score.To-s.Score.From, Step)),
 			Sites:           make([]Counts, len(s.Fleet.Sites)),
-			Latency:         Histogram{Bits: fineBits},
-			LatencyOverTime: slices.Repeat([]Histogram{{Bits: coarseBits}}, spans(s.Duration(), t.Slice)),
+			Latency:         Histogram{Bits: score.FineBits},
+			LatencyOverTime: slices.Repeat([]Histogram{{Bits: score.CoarseBits}}, score.Spans(s.Duration(), t.Slice)),
 		})
 		versions := &VersionTally{Answers: map[int]map[int]int64{}, Overdue: map[overdue]int64{}}
 		for _, release := range s.Releases(f.Name) {
@@ -130,9 +80,6 @@ func NewTally(s *scenario.Scenario) *Tally {
 	}
 	return t
 }
-
-// spans is how many spans of a width it takes to cover a length.
-func spans(length, width time.Duration) int { return int((length + width - 1) / width) }
 
 // Add counts one buyer, once. site is where the scenario had the buyer enter,
 // and latency runs from due to the last answer. A correct answer may be passed
@@ -165,21 +112,21 @@ func (t *Tally) Merge(other *Tally) error {
 		return fmt.Errorf("the tally is of %s with seed %d, not of %s with seed %d", other.Scenario, other.Seed, t.Scenario, t.Seed)
 	}
 	if t.Deadline != other.Deadline || t.Score != other.Score || t.Slice != other.Slice ||
-		!other.Lag.valid(fineBits) || !slices.EqualFunc(t.Functions, other.Functions, sameShape) {
+		!other.Lag.Valid(score.FineBits) || !slices.EqualFunc(t.Functions, other.Functions, sameShape) {
 		return errors.New("the tally is damaged, or comes from another version of the scenario")
 	}
-	t.Lag.merge(other.Lag)
+	t.Lag.Merge(other.Lag)
 	for i, from := range other.Functions {
 		into := &t.Functions[i]
 		addEach(into.Steps, from.Steps)
 		addEach(into.Scored, from.Scored)
 		addEach(into.Sites, from.Sites)
-		into.Latency.merge(from.Latency)
+		into.Latency.Merge(from.Latency)
 		if into.Versions != nil {
 			into.Versions.merge(from.Versions)
 		}
 		for slice, h := range from.LatencyOverTime {
-			into.LatencyOverTime[slice].merge(h)
+			into.LatencyOverTime[slice].Merge(h)
 		}
 	}
 	return nil
@@ -187,12 +134,12 @@ func (t *Tally) Merge(other *Tally) error {
 
 func sameShape(a, b FunctionTally) bool {
 	return len(a.Steps) == len(b.Steps) && len(a.Scored) == len(b.Scored) && len(a.Sites) == len(b.Sites) &&
-		b.Latency.valid(fineBits) && versionsFit(a, b) &&
-		slices.EqualFunc(a.LatencyOverTime, b.LatencyOverTime, func(_, h Histogram) bool { return h.valid(coarseBits) })
+		b.Latency.Valid(score.FineBits) && versionsFit(a, b) &&
+		slices.EqualFunc(a.LatencyOverTime, b.LatencyOverTime, func(_, h Histogram) bool { return h.Valid(score.CoarseBits) })
 }
 
 func addEach(into, from []Counts) {
 	for i := range from {
-		into[i].add(from[i])
+		into[i].Add(from[i])
 	}
 }

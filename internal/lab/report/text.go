@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/forktree/forktree/internal/telemetry/plot"
 )
 
 // A figure is one row of a function's results.
@@ -17,24 +19,24 @@ type figure struct{ Name, Value string }
 
 func (f *Function) figures() []figure {
 	return append([]figure{
-		{"lost checkouts", percent(f.LostPct)},
-		{"offered", grouped(f.Offered)},
-		{"good", grouped(f.Good)},
-		{"late", grouped(f.Late)},
-		{"of those, from replaced data", grouped(f.Stale)},
-		{"refused", grouped(f.Refused)},
-		{"failed", grouped(f.Failed)},
-		{"wrong", grouped(f.Wrong)},
-		{"unanswered", grouped(f.Unanswered)},
-		{"calls for others' buyers", grouped(f.Called)},
-		{"worst second", percent(f.WorstSecondLostPct)},
-		{"worst site", percent(f.WorstSiteLostPct)},
-		{"p50 / p99 / p99.9", fmt.Sprintf("%s / %s / %s ms", rounded(f.P50MS), rounded(f.P99MS), rounded(f.P999MS))},
+		{"lost checkouts", plot.Percent(f.LostPct)},
+		{"offered", plot.Grouped(f.Offered)},
+		{"good", plot.Grouped(f.Good)},
+		{"late", plot.Grouped(f.Late)},
+		{"of those, from replaced data", plot.Grouped(f.Stale)},
+		{"refused", plot.Grouped(f.Refused)},
+		{"failed", plot.Grouped(f.Failed)},
+		{"wrong", plot.Grouped(f.Wrong)},
+		{"unanswered", plot.Grouped(f.Unanswered)},
+		{"calls for others' buyers", plot.Grouped(f.Called)},
+		{"worst second", plot.Percent(f.WorstSecondLostPct)},
+		{"worst site", plot.Percent(f.WorstSiteLostPct)},
+		{"p50 / p99 / p99.9", fmt.Sprintf("%s / %s / %s ms", plot.Rounded(f.P50MS), plot.Rounded(f.P99MS), plot.Rounded(f.P999MS))},
 		{"time to capacity", f.capacityText()},
 		{"time to recover", fmt.Sprintf("%.1f s", f.RecoveredS)},
 		{"cost ratio", f.costText()},
 		{"clone: order to first answer", optional(f.CloneMS, " ms")},
-		{"peak instances", grouped(int64(f.PeakInstances))},
+		{"peak instances", plot.Grouped(int64(f.PeakInstances))},
 		{"executions a request", fmt.Sprintf("%.3f", f.ExecutionsPerRequest)},
 		{"images held at the start", strconv.Itoa(f.StagedImages)},
 		{"forks: local / lazy / full", fmt.Sprintf("%d / %d / %d", f.Forks.Local, f.Forks.Lazy, f.Forks.Full)},
@@ -92,7 +94,7 @@ func (r *Report) fleetFigures() []figure {
 		{"most links on a node", strconv.Itoa(r.Network.PeakLinks)},
 		{"CPU an answer: nodes / instances", r.cpuText()},
 		{"host CPU", fmt.Sprintf("%.0f%%", r.Host.CPUPct)},
-		{"generator lag at p99", rounded(r.Host.GeneratorLagP99MS) + " ms"},
+		{"generator lag at p99", plot.Rounded(r.Host.GeneratorLagP99MS) + " ms"},
 	}
 }
 
@@ -220,25 +222,5 @@ func optional(x *float64, unit string) string {
 	if x == nil {
 		return "-"
 	}
-	return rounded(*x) + unit
-}
-
-func percent(x float64) string { return rounded(x) + "%" }
-
-// rounded keeps three significant digits, and all of a larger whole number's.
-// A small loss thus never shows as none.
-func rounded(x float64) string {
-	if math.Abs(x) >= 1000 {
-		return grouped(int64(math.Round(x)))
-	}
-	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 3, 64), 64)
-	return strconv.FormatFloat(x, 'f', -1, 64)
-}
-
-// grouped writes a count with commas between its thousands.
-func grouped(n int64) string {
-	if n < 1000 {
-		return strconv.FormatInt(n, 10)
-	}
-	return fmt.Sprintf("%s,%03d", grouped(n/1000), n%1000)
+	return plot.Rounded(*x) + unit
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/forktree/forktree/internal/telemetry/plot"
 )
 
 // maxNodeRows is the most nodes that are shown a row each at first sight. A
@@ -18,7 +20,7 @@ const maxNodeRows = 48
 type treeChart struct {
 	forest
 	members map[string][]Holder // when a row is a site: its nodes
-	time    axis
+	time    plot.Axis
 	indent  float64
 	rows    int // drawn so far
 }
@@ -78,31 +80,34 @@ func (t *treeChart) svg(title string) string {
 			first, last = min(first, h.StartS), max(last, h.StartS, h.WholeS)
 		}
 	}
-	t.time = linearAxis(min(first, last), last, 8, instancesColumn+30, treeWidth-60)
+	t.time = plot.LinearAxis(min(first, last), last, 8, instancesColumn+30, treeWidth-60)
 	t.indent = min(22, 300/float64(max(t.depth, 1)))
 	bottom := float64(treeTop + rowHeight*len(t.holders))
 
-	var c canvas
-	c.heading(0, 16, title)
-	c.legend(treeWidth-16, 16, swatch{"held it before", muted}, swatch{"full fork", blue}, swatch{"lazy fork", amber})
-	c.text(instancesColumn, treeTop-10, "end", muted, "instances")
+	var c plot.Canvas
+	c.Heading(0, 16, title)
+	c.Legend(treeWidth-16, 16,
+		plot.Swatch{Name: "held it before", Colour: plot.Muted},
+		plot.Swatch{Name: "full fork", Colour: plot.Blue},
+		plot.Swatch{Name: "lazy fork", Colour: plot.Amber})
+	c.Text(instancesColumn, treeTop-10, "end", plot.Muted, "instances")
 	for row := 0; row < len(t.holders); row += 2 {
-		c.rect(0, float64(treeTop+row*rowHeight), treeWidth, rowHeight, "#f8f9fb", "")
+		c.Rect(0, float64(treeTop+row*rowHeight), treeWidth, rowHeight, "#f8f9fb", "")
 	}
 	if first <= last {
-		for _, tick := range t.time.ticks {
-			c.line(t.time.at(tick), treeTop-4, t.time.at(tick), bottom, rule, "")
-			c.text(t.time.at(tick), treeTop-10, "middle", muted, fmt.Sprintf("%.5g s", tick))
+		for _, tick := range t.time.Ticks {
+			c.Line(t.time.At(tick), treeTop-4, t.time.At(tick), bottom, plot.Rule, "")
+			c.Text(t.time.At(tick), treeTop-10, "middle", plot.Muted, fmt.Sprintf("%.5g s", tick))
 		}
 	}
 	for _, root := range t.roots {
 		t.drawBranch(&c, root, 0)
 	}
-	return c.svg(treeWidth, bottom+4, title)
+	return c.SVG(treeWidth, bottom+4, title)
 }
 
 // drawBranch draws a holder's row, and then those of its descendants.
-func (t *treeChart) drawBranch(c *canvas, i, depth int) {
+func (t *treeChart) drawBranch(c *plot.Canvas, i, depth int) {
 	h := t.holders[i]
 	x, y := 12+t.indent*float64(depth), t.nextRow()
 	t.rows++
@@ -110,24 +115,24 @@ func (t *treeChart) drawBranch(c *canvas, i, depth int) {
 	if t.members != nil {
 		label = fmt.Sprintf("%s, %d nodes", h.Site, len(t.members[h.Site]))
 	}
-	c.text(x+11, y+4, "start", ink, label)
-	c.text(instancesColumn, y+4, "end", ink, grouped(int64(h.Instances)))
+	c.Text(x+11, y+4, "start", plot.Ink, label)
+	c.Text(instancesColumn, y+4, "end", plot.Ink, plot.Grouped(int64(h.Instances)))
 	t.drawTransfers(c, t.transfers(h), y)
 
 	for _, child := range t.children[i] {
-		c.printf(`<path d="M%.1f %.1fV%.1fh%.1f" fill="none" stroke="#a5adbb"/>`, x, y, t.nextRow(), t.indent)
+		c.Printf(`<path d="M%.1f %.1fV%.1fh%.1f" fill="none" stroke="#a5adbb"/>`, x, y, t.nextRow(), t.indent)
 		if t.holders[child].Site != h.Site {
-			c.line(x, t.nextRow(), x+t.indent, t.nextRow(), ink, `stroke-width="2"`)
+			c.Line(x, t.nextRow(), x+t.indent, t.nextRow(), plot.Ink, `stroke-width="2"`)
 		}
 		t.drawBranch(c, child, depth+1)
 	}
-	c.printf(`<circle cx="%.1f" cy="%.1f" r="5" fill="%s"/>`, x, y, modeColour(h))
+	c.Printf(`<circle cx="%.1f" cy="%.1f" r="5" fill="%s"/>`, x, y, modeColour(h))
 }
 
 // nextRow is the middle of the first row not yet drawn.
 func (t *treeChart) nextRow() float64 { return treeTop + rowHeight*(float64(t.rows)+0.5) }
 
-func (t *treeChart) drawTransfers(c *canvas, transfers []Holder, y float64) {
+func (t *treeChart) drawTransfers(c *plot.Canvas, transfers []Holder, y float64) {
 	if len(transfers) == 0 {
 		return
 	}
@@ -138,21 +143,21 @@ func (t *treeChart) drawTransfers(c *canvas, transfers []Holder, y float64) {
 	each := height / float64(len(transfers))
 	first, last, whole := transfers[0].StartS, 0.0, true
 	for i, h := range transfers {
-		from := t.time.at(h.StartS)
-		c.rect(from, y-height/2+each*float64(i), max(t.time.at(h.WholeS)-from, 2), each, modeColour(h), "")
+		from := t.time.At(h.StartS)
+		c.Rect(from, y-height/2+each*float64(i), max(t.time.At(h.WholeS)-from, 2), each, modeColour(h), "")
 		last, whole = max(last, h.StartS, h.WholeS), whole && h.WholeS > h.StartS
 	}
 	if whole {
-		c.text(t.time.at(last)+6, y+4, "start", muted, fmt.Sprintf("%.2f s", last-first))
+		c.Text(t.time.At(last)+6, y+4, "start", plot.Muted, fmt.Sprintf("%.2f s", last-first))
 	}
 }
 
 func modeColour(h Holder) string {
 	switch {
 	case h.Parent == "":
-		return muted
+		return plot.Muted
 	case h.Mode == "lazy":
-		return amber
+		return plot.Amber
 	}
-	return blue
+	return plot.Blue
 }

@@ -3,10 +3,11 @@ package scenario
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/forktree/forktree/internal/plan/arrivals"
 )
 
 // An Arrival is one buyer.
@@ -94,9 +95,8 @@ func (a *Arrivals) Next() (Arrival, bool) {
 type stream struct {
 	next     Arrival
 	rand     *rand.Rand
-	points   []Point // from the start of the current segment on
+	times    arrivals.Poisson
 	fraction float64 // of the function's whole rate
-	area     float64 // requests of the whole rate expected so far in this segment
 	sites    picker
 	turns    []turn // by site
 	keys     *keys
@@ -107,10 +107,14 @@ type turn struct{ first, size, next int }
 
 func (s *Scenario) newStream(function int, share Share) *stream {
 	f := s.Functions[function]
+	var curve []arrivals.Point
+	for _, point := range f.Traffic.RPS {
+		curve = append(curve, arrivals.Point(point))
+	}
 	st := &stream{
-		next:   Arrival{Function: function},
-		rand:   s.Rand(fmt.Sprint("arrivals of ", f.Name, share)),
-		points: f.Traffic.RPS,
+		next:  Arrival{Function: function},
+		rand:  s.Rand(fmt.Sprint("arrivals of ", f.Name, share)),
+		times: arrivals.Along(curve),
 	}
 	weights := s.SiteShares(function)
 	first := 0
@@ -124,35 +128,23 @@ func (s *Scenario) newStream(function int, share Share) *stream {
 	return st
 }
 
-// advance draws the next buyer. Gaps are exponential in the area under the
-// rate's curve, and the area is turned back into a time.
+// advance draws the next buyer.
 func (st *stream) advance() bool {
-	st.area += st.rand.ExpFloat64() / st.fraction
-	for ; len(st.points) > 1; st.points = st.points[1:] {
-		a, b := st.points[0], st.points[1]
-		seconds := float64(b.At-a.At) / 1e9
-		if whole := (a.Rate + b.Rate) / 2 * seconds; st.area >= whole {
-			st.area -= whole
-			continue
-		}
-		// The root of area = rate*t + slope*t*t/2, in the form that stays
-		// exact when the slope is zero.
-		slope := (b.Rate - a.Rate) / seconds
-		t := 2 * st.area / (a.Rate + math.Sqrt(max(a.Rate*a.Rate+2*slope*st.area, math.SmallestNonzeroFloat64)))
-		st.next.Due = min(max(a.At+time.Duration(t*1e9), st.next.Due), b.At-1)
-
-		st.next.Site = st.sites.draw(st.rand)
-		turn := &st.turns[st.next.Site]
-		st.next.Node = turn.first + turn.next
-		if turn.next++; turn.next == turn.size {
-			turn.next = 0
-		}
-		if st.keys != nil {
-			st.next.Key = st.keys.draw(st.next.Due)
-		}
-		return true
+	due, ok := st.times.Next(st.rand, st.fraction)
+	if !ok {
+		return false
 	}
-	return false
+	st.next.Due, st.next.Site = due, st.sites.draw(st.rand)
+	turn := &st.turns[st.next.Site]
+	st.next.Node = turn.first + turn.next
+	turn.next++
+	if turn.next == turn.size {
+		turn.next = 0
+	}
+	if st.keys != nil {
+		st.next.Key = st.keys.draw(st.next.Due)
+	}
+	return true
 }
 
 // keys draws the records that one function's buyers ask for.

@@ -1,4 +1,4 @@
-package report
+package score
 
 import (
 	"math/bits"
@@ -14,9 +14,10 @@ type Histogram struct {
 	Counts []int64 `json:"counts"` // from bucket First on
 }
 
+// The resolutions of a Histogram.
 const (
-	fineBits   = 6 // quantiles within 1%
-	coarseBits = 2 // within 13%, enough for a chart
+	FineBits   = 6 // quantiles within 1%
+	CoarseBits = 2 // within 13%, enough for a chart
 )
 
 // Add counts one duration, to the microsecond.
@@ -38,15 +39,16 @@ func (h *Histogram) count(bucket int, n int64) {
 	h.Counts[bucket-h.First] += n
 }
 
-func (h *Histogram) merge(other Histogram) {
+// Merge adds the counts of a histogram of the same resolution.
+func (h *Histogram) Merge(other Histogram) {
 	for i, n := range other.Counts {
 		h.count(other.First+i, n)
 	}
 }
 
-// valid reports whether a histogram that was read from a file has the given
+// Valid reports whether a histogram that was read from a file has the given
 // resolution and only buckets that a duration can fall in.
-func (h *Histogram) valid(resolution int) bool {
+func (h *Histogram) Valid(resolution int) bool {
 	return h.Bits == resolution && h.First >= 0 && h.First <= 54<<resolution-len(h.Counts) &&
 		!slices.ContainsFunc(h.Counts, func(n int64) bool { return n < 0 })
 }
