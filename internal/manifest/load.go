@@ -128,6 +128,7 @@ func settingsOf(f *Function) settings {
 		"hosts":           &f.Hosts,
 		"calls":           &f.Calls,
 		"private":         &f.Private,
+		"metrics":         &f.Metrics,
 		"priority":        &f.Priority,
 		"protocol":        &f.Protocol,
 		"rate_limit":      &f.RateLimit,

@@ -49,6 +49,8 @@ type Function struct {
 	Calls   []string `json:"calls,omitempty"`   // the functions that it may call
 	Private bool     `json:"private,omitempty"` // only such calls reach it
 
+	Metrics string `json:"metrics,omitempty"` // the path of each instance's own metrics, which only nodes may ask for
+
 	// A limit holds one client back even with no overload; the gain was not measured. It is off because buyers may share an
 	// address, and overload is shared fairly without it. Set it if one client's rate does harm by itself. See
 	// journal/decisions/fair-admission.md.
@@ -268,6 +270,7 @@ func (f Function) Validate() error {
 	f.validateClone(require)
 	f.validateHosts(require)
 	f.validateStreams(require)
+	f.validateMetrics(require)
 	f.validateSecrets(require)
 	validateSample := func(key string, r Request) {
 		require(methodPattern.MatchString(r.Method), key+".method", "%q is not a method such as GET or POST", r.Method)

@@ -126,7 +126,10 @@ func (l *loop) deploy(f *function, record catalog.Function) {
 		l.dismiss(f)
 	}
 	spec := record.Spec
-	main := l.newRevision(f, catalog.Revision{Spec: spec, Snapshot: record.Snapshot, Published: record.Published, Stored: record.Stored})
+	main := l.newRevision(f, catalog.Revision{
+		Number: record.Main, Spec: spec, Snapshot: record.Snapshot, Published: record.Published, Stored: record.Stored,
+	})
+	f.front.SetRevisions(countedRevisions(record))
 	next := rules.Record{
 		Main: &main.described, Quota: spec.Quota, Minted: record.Minted, Min: spec.Min, Priority: spec.Priority, Calls: spec.Calls,
 		EverySite: spec.EverySite, KeepsReplica: spec.KeepsReplica, Idle: spec.Idle, Deadline: spec.Deadline, Windows: record.Windows,

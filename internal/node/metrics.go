@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"strconv"
 
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/plan/heat"
 	rules "github.com/forktree/forktree/internal/plan/node"
+	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/metrics"
 )
@@ -19,6 +22,7 @@ func (n *node) gather(sink metrics.Sink) {
 	counts := n.events.Counts()
 	for _, f := range *n.loop.functions.Load() {
 		n.gatherRequests(sink.With("function", f.name), f)
+		gatherRevisions(sink.With("function", f.name), f)
 		n.gatherInstances(sink.With("function", f.name), f, counts)
 	}
 }
@@ -83,6 +87,28 @@ func (n *node) gatherRequests(sink metrics.Sink, f *function) {
 	sink.Counter("executions_total", "Requests run here, wherever they entered.", status.Executed)
 	sink.Gauge("requests_queued", "Requests that wait for an instance here.", float64(status.Queued))
 	sink.Durations("request_duration_seconds", "From the end of a request's body to its answer.", latencies.Count, counters.RequestTime, latencies.Within)
+}
+
+func countedRevisions(record catalog.Function) (revisions []gateway.Revision) {
+	for _, r := range record.Revisions() {
+		inUse := r.Number == record.Main || r.Number == record.Canary.Revision
+		revisions = append(revisions, gateway.Revision{
+			Number: r.Number, Snapshot: r.Snapshot.ID().String(), InUse: inUse, Metrics: r.Spec.Metrics,
+		})
+	}
+	return revisions
+}
+
+func gatherRevisions(sink metrics.Sink, f *function) {
+	for _, r := range f.front.RevisionCounters() {
+		sink := sink.With("revision", strconv.FormatInt(r.Number, 10))
+		const ended = "Requests that entered at this node and reached the revision, by the class of status that the client got."
+		for class, count := range r.ByClass {
+			sink.With("code", strconv.Itoa(class+1)+"xx").Counter("revision_requests_total", ended, count)
+		}
+		sink.Counter("revision_requests_late_total", "Requests that the revision answered after their deadline.", r.Late)
+		sink.Durations("revision_request_duration_seconds", "From the end of a request's body to its answer.", r.Count, r.RequestTime, r.Within)
+	}
 }
 
 func (n *node) gatherInstances(sink metrics.Sink, f *function, counts map[event.Class]uint64) {

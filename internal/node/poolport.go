@@ -54,7 +54,7 @@ func (p poolPort) source(from *rules.Source) *dispatch.Source {
 	}
 	r, copies := revisionOf(from.Revision), &from.Copies
 	s := &dispatch.Source{
-		Function: r.Spec, Snapshot: r.id, Stall: from.Stall, Mode: from.Mode, Parent: from.Parent,
+		Function: r.Spec, Snapshot: r.id, Revision: r.Number, Stall: from.Stall, Mode: from.Mode, Parent: from.Parent,
 		Whole: copies.Whole, Stored: copies.Stored, Feeding: copies.Feeding, Measured: copies.Measured,
 		CopyBytes: r.fitness.CopyBytes, Concurrency: r.fitness.Concurrency, CostlyForks: r.fitness.CostlyForks,
 	}

@@ -20,14 +20,13 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
-	"github.com/forktree/forktree/internal/telemetry/metrics"
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.
 func (n *node) serve(stop context.Context) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop)) // outlasts the drain
 	defer cancel()
-	scrape := metrics.Handler(n.gather)
+	scrape := n.metricsHandler()
 	publisher := publish.New(publish.Config{
 		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
 		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now, FetchImage: oci.Fetch,

@@ -122,6 +122,7 @@ func (s *Server) privateRoutes(maxCodeBytes int) *router {
 	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
 	private.HandleFunc("POST "+apiv1.InvokePath+"{function}", s.invoke)
 	private.Handle("GET /metrics", s.config.Metrics)
+	private.Handle("GET /metrics/instances", s.config.Metrics)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

@@ -40,6 +40,7 @@ type Instance struct {
 	Withdrawn string // why it is to be retired as soon as it has started
 	held      bool   // ready, but waiting for the rest of its revision
 	workers   Workers
+	claims    []Request // direct requests that wait for a lane
 	startedAt time.Duration
 }
 
@@ -118,6 +119,7 @@ func (p *Pool) Retire(in *Instance, why string) {
 	in.Retired, in.Ready = why, false
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })
+	in.refuseClaims()
 	in.Process.Retiring()
 	in.Process.StopIfDone()
 }

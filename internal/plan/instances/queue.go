@@ -126,6 +126,7 @@ func (p *Pool) Release(in *Instance) {
 // Offer finds work for an instance's free lanes.
 func (p *Pool) Offer(in *Instance) {
 	if in.Retired == "" && in.workers == WorkerFree {
+		p.grantClaims(in)
 		for in.Busy < in.Lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split() {
 			in.Busy++
 			p.grant(in)
@@ -148,7 +149,8 @@ func (p *Pool) Offer(in *Instance) {
 
 // mayLineUp says whether a busy instance is to be given its next request now.
 func (p *Pool) mayLineUp(in *Instance) bool {
-	return p.queue.Len() > 0 && in.Process.TakesNext() && p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed()
+	return p.queue.Len() > 0 && len(in.claims) == 0 && in.Process.TakesNext() &&
+		p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed()
 }
 
 func (p *Pool) setAlarm() {

@@ -62,6 +62,9 @@ type instance struct {
 
 	cancelStart context.CancelFunc // nil until its start has begun
 
+	metrics *ownMetrics // nil if it has none
+	aside   chan error  // nil unless it is for one direct request, which hears here how its start went
+
 	limits    streamLimits
 	streams   openStreams
 	retiredAt time.Time
@@ -113,6 +116,7 @@ func (s Source) privateBytes() int64 { return s.CopyBytes + s.Function.DirtyBudg
 func (p *Pool) newInstance(source Source) *instance {
 	in := &instance{pool: p, snapshot: source.Snapshot, idempotent: source.Function.Idempotent}
 	in.ID = fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16)
+	in.metrics = p.newOwnMetrics(in, source.Function, source.Revision)
 	lanes := source.Function.Lanes()
 	in.Instance = instances.Instance{
 		Process: in, Snapshot: source.Snapshot.String(), PrivateBytes: source.privateBytes(),
@@ -140,15 +144,19 @@ func (p *Pool) fork(from *instances.Source) {
 	}
 	p.rules.Add(&in.Instance)
 	p.log(in, event.Event{Kind: event.InstanceStarted, Mode: in.Mode, Parent: in.Parent})
-	if in.ahead != nil {
-		return
+	if in.ahead == nil {
+		p.launch(in, source.Function, traced)
 	}
+}
+
+// launch gives an instance that the rules have taken its process, with mu held.
+func (p *Pool) launch(in *instance, fn manifest.Function, traced bool) {
 	displaced := p.displaceSpares()
 	p.lives.Go(func() {
 		for _, s := range displaced {
 			<-s.gone
 		}
-		p.live(in, source.Function, traced)
+		p.live(in, fn, traced)
 	})
 }
 
@@ -187,6 +195,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	in.prepareStreams(fn)
 	p.mu.Unlock()
 
+	p.readBaseline(in)
 	sample, err := prove(ctx, process, fn, img.Whole(), tries)
 	if settler, ok := process.(runtime.Settler); ok && err == nil {
 		err = settler.Settle(ctx)
@@ -198,6 +207,9 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 		process.Stop() // its hook or a timer may have taken work from a host
 	} else if err != nil {
 		process.Kill()
+	} else if in.aside != nil {
+		p.log(in, event.Event{Kind: event.InstanceReady, Mode: in.Mode, Took: time.Since(in.Started)})
+		in.aside <- nil
 	} else {
 		p.admit(in, sample, wholeAtBirth)
 		p.follow(in, img)
@@ -324,6 +336,9 @@ func (p *Pool) end(in *instance, startErr error) {
 	var failure string
 	if startErr != nil {
 		failure = startErr.Error()
+	}
+	if startErr != nil && in.aside != nil {
+		in.aside <- startErr
 	}
 	p.rules.Remove(&in.Instance, failure)
 	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.Retired})

@@ -46,6 +46,7 @@ type Node struct {
 type Source struct {
 	Function manifest.Function
 	Snapshot snapshot.ID
+	Revision int64
 	Whole    bool
 	// See runtime.Fit.
 	CopyBytes   int64
@@ -104,6 +105,8 @@ type Pool struct {
 	early      chan struct{} // while the source's Stall is pool.Never; closed after
 	learnUntil time.Time     // zero unless the working set is being learnt
 	replacedAt time.Time     // when an instance last made room for a traced one
+
+	baselineAt time.Time // see baselinePause
 
 	streamLanes map[fair.Client]int // the lanes that each client's open streams hold
 

@@ -100,6 +100,8 @@ type Function struct {
 	spilled, aborted          atomic.Uint64
 	requestTime               atomic.Int64
 	latencies                 latencies
+	serverErrors              atomic.Uint64
+	revisions                 atomic.Pointer[revisions]
 
 	mu              sync.Mutex
 	router          *route.Router
@@ -112,6 +114,7 @@ type Function struct {
 func (g *Gateway) Add(spec manifest.Function, pool *dispatch.Pool, rank int) *Function {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	f := &Function{gateway: g, pool: pool, router: route.New(g.node, rank, random, g.peers.Usable)}
+	f.revisions.Store(&revisions{})
 	f.SetSpec(spec)
 	f.Reinstate()
 	return f
@@ -166,6 +169,7 @@ type Counters struct {
 	FromOtherSites            uint64
 	Spilled                   uint64
 	Aborted                   uint64        // of Answered, the streams that did not end whole
+	ServerErrors              uint64        // of Answered, those with a status of 5xx
 	RequestTime               time.Duration // the sum of those that have ended
 }
 
@@ -174,7 +178,7 @@ func (f *Function) Counters() Counters {
 	return Counters{
 		Entered: f.entered.Load(), Answered: f.answered.Load(), Refused: f.refused.Load(), Failed: f.failed.Load(),
 		OverShare: f.overShare.Load(), RateLimited: f.rateLimited.Load(),
-		Aborted:        f.aborted.Load(),
+		Aborted: f.aborted.Load(), ServerErrors: f.serverErrors.Load(),
 		FromOtherSites: f.fromOtherSites.Load(), Spilled: f.spilled.Load(), RequestTime: time.Duration(f.requestTime.Load()),
 	}
 }

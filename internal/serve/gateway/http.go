@@ -38,7 +38,8 @@ func (g *Gateway) Handle(x *Exchange) {
 	directory := g.directory.Load()
 	f, rest, ok := directory.find(x)
 	x.last = x.last || g.draining.Load() && x.from == nil // an instance has no other node to turn to
-	if x.unreadable == nil && x.from == nil && (isHealthCheck(uri) || !ok || f == nil || f.lacksWebSocket(x)) {
+	hidden := f != nil && x.from == nil && f.hides(rest)
+	if x.unreadable == nil && x.from == nil && (isHealthCheck(uri) || !ok || f == nil || hidden || f.lacksWebSocket(x)) {
 		defer x.account.assign(x.owner)
 		g.paceOwnAnswer(x, host)
 	}
@@ -51,6 +52,8 @@ func (g *Gateway) Handle(x *Exchange) {
 		notFound.write(x, id)
 	case f == nil:
 		unknownFunction.write(x, id)
+	case hidden:
+		hiddenPath.write(x, id)
 	case f.lacksWebSocket(x):
 		noWebSocket.write(x, id)
 	case x.from != nil:
@@ -88,6 +91,7 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		f.refused.Add(1)
 	default:
 		f.failed.Add(1)
+		f.countsOf(answer.Snapshot).countStatus(trouble.status)
 	}
 	if trouble == overloaded && f.noSnapshot.Load() {
 		trouble = noSnapshot
@@ -124,7 +128,7 @@ func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch
 		return answerDropped
 	}
 	defer x.account.budget.releaseAnswer(answer.Response)
-	f.answered.Add(1)
+	f.countAnswer(answer.Snapshot, head.Status)
 	x.answerWithTrailer(head, answer.Trailer, own)
 	return nil
 }
@@ -185,6 +189,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	took := time.Since(began)
 	f.requestTime.Add(int64(took))
 	f.latencies.record(took, spec.Deadline, trouble == nil)
+	f.countsOf(answer.Snapshot).countTime(took, spec.Deadline, trouble == nil)
 	return answer, trouble
 }
 

@@ -30,12 +30,15 @@ type Latencies struct {
 }
 
 // Latencies returns the function's latencies since the node started.
-func (f *Function) Latencies() Latencies {
-	l := Latencies{Within: map[time.Duration]uint64{}, Late: f.latencies.late.Load()}
+func (f *Function) Latencies() Latencies { return f.latencies.read() }
+
+func (l *latencies) read() Latencies {
+	all := Latencies{Within: map[time.Duration]uint64{}, Late: l.late.Load()}
 	for i := range latencyBuckets {
-		if l.Count += f.latencies.buckets[i].Load(); i < latencyBuckets-1 {
-			l.Within[time.Millisecond<<i] = l.Count
+		all.Count += l.buckets[i].Load()
+		if i < latencyBuckets-1 {
+			all.Within[time.Millisecond<<i] = all.Count
 		}
 	}
-	return l
+	return all
 }

@@ -16,11 +16,12 @@ import (
 )
 
 // place finds the request an instance, trying again as route.Attempts allows, but never once
-// ctx has ended, which says that the client has hung up.
+// ctx has ended, which says that the client has hung up. With a problem, the answer has only the snapshot that it came from, if any.
 func (f *Function) place(
 	ctx context.Context, dst []byte, request exchange.Request, origin route.Origin, due time.Time, repeatable bool,
 ) (dispatch.Answer, *problem) {
 	worst, client := overloaded, clientOf(request.Head)
+	var failed dispatch.Answer
 	terms, _ := calls.TermsOf(ctx)
 	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Call: terms.Depth > 0}
 	for attempts.Begin() && !f.gateway.givenUp.Load() {
@@ -33,12 +34,12 @@ func (f *Function) place(
 		case !admitted:
 			trouble = overShare
 		case choice.Verdict == route.Refuse:
-			return answer, worst
+			return failed, worst
 		default:
 			var err error
 			answer, err = f.runHere(ctx, client, dst, request, due, &attempts)
 			if errors.Is(err, dispatch.ErrBusy) {
-				return answer, worst
+				return failed, worst
 			}
 			trouble = problemOf(err)
 		}
@@ -47,7 +48,7 @@ func (f *Function) place(
 		}
 		isWorst, again := attempts.Failed(trouble.kind())
 		if isWorst {
-			worst = trouble
+			worst, failed.Snapshot = trouble, answer.Snapshot
 		}
 		if !again || trouble == overShare && !f.paused(&attempts, f.pause(ctx, client), due) {
 			break
@@ -59,7 +60,7 @@ func (f *Function) place(
 			break
 		}
 	}
-	return dispatch.Answer{}, worst
+	return failed, worst
 }
 
 func (f *Function) runHere(

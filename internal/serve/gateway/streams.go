@@ -213,7 +213,7 @@ func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer disp
 		f.openStream(x, uri, client, len(answer.Response))
 	}
 	f.chargeInstance(x.stream, body)
-	f.answered.Add(1)
+	f.countAnswer(answer.Snapshot, head.Status)
 
 	conn, interrupted := x.conn, make(chan struct{})
 	stop := context.AfterFunc(x.hangUp.ctx, func() {
