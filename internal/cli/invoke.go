@@ -28,6 +28,8 @@ import (
 
 type invokeOptions struct {
 	data, method, path, node string
+	instance                 string
+	revision                 int64
 	headers                  []string
 	include                  bool
 	wait                     time.Duration
@@ -40,9 +42,12 @@ func invokeCommand() *cobra.Command {
 		Long: `Send a function one request through a node's gateway, and print the answer.
 The request is the manifest's sample, with whatever parts you replace. A status
 of 400 or above is a failure. With --json, a body that is not UTF-8 is exact
-only in body_base64. A private function is reached through the control port.`,
+only in body_base64. A private function is reached through the control port.
+So is one instance or revision. If the revision has no instance, one is started
+for the request alone, within the quota.`,
 		Example: `  forktree invoke checkout
   forktree invoke checkout --data @order.json --include
+  forktree invoke checkout --revision 3
   forktree invoke checkout --node s1-n0 --json`,
 		Args: cobra.RangeArgs(1, 2),
 	}
@@ -53,6 +58,8 @@ only in body_base64. A private function is reached through the control port.`,
 	flags.StringVar(&o.path, "path", "", "the path and query that the function sees")
 	flags.StringArrayVarP(&o.headers, "header", "H", nil, "a header, as `'Name: value'` (repeatable)")
 	flags.StringVar(&o.node, "node", "", "enter at this node's gateway")
+	flags.Int64Var(&o.revision, "revision", 0, "ask this revision, even if it has no traffic")
+	flags.StringVar(&o.instance, "instance", "", "ask the instance with this `ID`")
 	// The headers show who answered. They are off so that the body can be piped on; ask for them to debug. It has no
 	// measurement or journal page.
 	flags.BoolVarP(&o.include, "include", "i", false, "print the status and the headers too")
@@ -64,6 +71,9 @@ only in body_base64. A private function is reached through the control port.`,
 			if err := flags.Set("data", args[1]); err != nil {
 				return err
 			}
+		}
+		if err := o.checkTarget(cmd); err != nil {
+			return err
 		}
 		cluster, err := clusterClient()
 		if err != nil {
@@ -96,10 +106,41 @@ only in body_base64. A private function is reached through the control port.`,
 	return cmd
 }
 
-// deliver goes by a gateway, or for a private function by the control port.
+func (o invokeOptions) checkTarget(cmd *cobra.Command) error {
+	revision, instance := cmd.Flags().Changed("revision"), cmd.Flags().Changed("instance")
+	switch {
+	case revision && instance, (revision || instance) && o.node != "":
+		return usagef("give only one of --revision, --instance and --node")
+	case revision && o.revision < 1:
+		return usagef("--revision takes a number from `forktree revisions`")
+	case instance && !strings.Contains(strings.Trim(o.instance, "-"), "-"):
+		return usagef("--instance takes an id from `forktree tree`")
+	}
+	return nil
+}
+
+// sendDirect renames the headers that the control port would take for its own.
+func (o invokeOptions) sendDirect(
+	ctx context.Context, cluster *client.Client, function string, request manifest.Request,
+) (*http.Response, []byte, error) {
+	transport, baseURL, err := cluster.Direct(ctx, function, cmp.Or(o.instance, fmt.Sprint(o.revision)))
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, name := range []string{"Authorization", "Host"} {
+		request.Header[apiv1.DirectPrefix+name] = request.Header[name]
+		request.Header.Del(name)
+	}
+	return sendBy(ctx, transport, baseURL, request, o.wait)
+}
+
+// deliver goes by a gateway, or for a private function, an instance or a revision by the control port.
 func (o invokeOptions) deliver(
 	ctx context.Context, cluster *client.Client, specs map[string]manifest.Function, function string, request manifest.Request,
 ) (*http.Response, []byte, error) {
+	if o.instance != "" || o.revision != 0 {
+		return o.sendDirect(ctx, cluster, function, request)
+	}
 	if specs[function].Private {
 		if o.node != "" {
 			return nil, nil, usagef("%s is private, so no node's gateway serves it; leave --node out", function)

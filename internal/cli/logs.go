@@ -29,13 +29,18 @@ func logsCommand() *cobra.Command {
 		Use:   "logs FUNCTION",
 		Short: "Print what a function's instances have printed, on all nodes",
 		Long: `Print what a function's instances have written to standard output and error,
-its warm-ups included. An instance may print 50 lines of 1 KiB a second. A node
-keeps each function's last 1,000 lines in memory, and also puts them in its own log.`,
+its warm-ups included. An instance may print 2,000 lines or 1 MiB a second, and
+64 KiB in one line. A node keeps each function's last 10,000 lines or 4 MiB in
+memory, and also puts them in its own log.`,
 		Example: `  forktree logs checkout
-  forktree logs checkout --follow --node s1-n0`,
+  forktree logs checkout --follow --node s1-n0
+  forktree logs checkout --raw | jq -R 'fromjson? | select(.level >= 50)'`,
 		Args: cobra.ExactArgs(1),
 	}
 	t := newTail(cmd, "line")
+	// Bare lines are for jq. It is off because people need to see who printed what. See journal/decisions/whole-lines.md.
+	cmd.Flags().BoolVar(&t.raw, "raw", false, "print each line as the instance did, with no time or name")
+	cmd.MarkFlagsMutuallyExclusive("raw", "json")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		t.filter.Function = args[0]
 		return t.run(cmd)
@@ -71,6 +76,7 @@ type tail struct {
 	filter         apiv1.TailFilter
 	last           int32
 	follow, asJSON bool
+	raw            bool
 	away           map[string]bool // nodes whose absence has been reported
 }
 
@@ -159,7 +165,7 @@ func (t *tail) print(cmd *cobra.Command, response *apiv1.TailResponse) error {
 		cmd.PrintErrf("warning: %s came too fast to be shown\n", count(int(response.Missed), t.noun))
 	}
 	w := cmd.OutOrStdout()
-	return errors.Join(printEach(w, response.Lines, t.asJSON, wordLine), printEach(w, response.Events, t.asJSON, wordEvent))
+	return errors.Join(printEach(w, response.Lines, t.asJSON, t.wordLine), printEach(w, response.Events, t.asJSON, wordEvent))
 }
 
 func printEach[T any](w io.Writer, items []T, asJSON bool, word func(T) string) (err error) {
@@ -181,6 +187,13 @@ func printable(text string) string {
 		}
 		return r
 	}, text)
+}
+
+func (t *tail) wordLine(line *apiv1.OutputLine) string {
+	if t.raw {
+		return strings.TrimSuffix(line.Text, "\r")
+	}
+	return wordLine(line)
 }
 
 func wordLine(line *apiv1.OutputLine) string {

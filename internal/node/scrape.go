@@ -3,6 +3,7 @@ package node
 import (
 	"net/http"
 
+	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/metrics"
 	"github.com/forktree/forktree/internal/telemetry/scrape"
 )
@@ -24,5 +25,5 @@ func (n *node) scrapeTargets() (targets []*scrape.Target) {
 
 func (n *node) noteScrapeFailure(t *scrape.Target, why error) {
 	n.Log.Warn("an instance's metrics cannot be read", "function", t.Function, "instance", t.Instance, "why", why)
-	n.output.Add(t.Function, t.Instance, "forktree: this instance's metrics cannot be read: "+why.Error())
+	n.output.Add(t.Function, t.Instance, "forktree: this instance's metrics cannot be read: "+event.Text(why.Error()))
 }

@@ -77,6 +77,8 @@ var expected = map[string]expectation{
 	"GET /dashboard/status?function=FN":  {"viewer", true, ""},
 	"GET /dashboard/story?function=FN":   {"viewer", true, ""},
 	"GET /metrics":                       {"viewer", false, ""},
+	"GET /metrics/instances":             {"viewer", false, ""},
+	"GET /direct/FN/1/":                  {"deployer", true, ""},
 	"POST /uploads":                      {"deployer", true, "code"},
 	"POST /invoke/FN":                    {"deployer", true, "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n"},
 	"GET /debug/pprof/goroutine":         {"owner", false, ""},

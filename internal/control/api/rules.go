@@ -48,6 +48,7 @@ var rules = map[string]rule{
 	"GET " + dashboardPath + "{$}":    {role: access.Viewer, scope: ownFunctions},
 	"GET " + dashboardPath + "status": {role: access.Viewer, scope: ownFunctions},
 	"GET " + dashboardPath + "story":  {role: access.Viewer, scope: oneFunction},
+	"GET /metrics/instances":          {role: access.Viewer},
 	"GET /metrics":                    {role: access.Viewer},
 
 	apiv1.FleetServiceDeployProcedure:         {role: access.Deployer, scope: oneFunction, change: "deploy"},
@@ -61,6 +62,7 @@ var rules = map[string]rule{
 
 	"POST " + apiv1.UploadPath:                {role: access.Deployer, scope: ownFunctions, change: "deploy", onlyRefusals: true},
 	"POST " + apiv1.InvokePath + "{function}": {role: access.Deployer, scope: oneFunction, change: "invoke", onlyRefusals: true},
+	directPattern: {role: access.Deployer, scope: oneFunction, change: "invoke", onlyRefusals: true},
 
 	apiv1.AuthorServiceDeleteFunctionProcedure: {role: access.Admin, scope: oneFunction, change: "delete"},
 	apiv1.AuthorServiceSetSecretProcedure:      {role: access.Admin, scope: oneSecret, change: "secret set"},

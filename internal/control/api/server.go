@@ -39,6 +39,7 @@ const (
 type Config struct {
 	Name, Site string
 	Backend    Backend
+	Direct     Direct
 	Catalog    *catalog.Catalog
 	Clock      *wallclock.Clock
 	Depot      *depot.Depot
@@ -69,6 +70,7 @@ type Server struct {
 	audit   *audit.Log
 	deploys turnstile
 	scales  turnstile
+	directs turnstile
 	uploads uploads
 	sweeper sweeper
 	digest  digest
@@ -82,6 +84,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, started: time.Now(), guard: newGuard(config.Token), keyring: &catalogKeyring{config: &config},
 		deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts),
+		directs: make(turnstile, maxDirectRequests),
 	}
 	s.guard.named, s.guard.refused = s.keyring, s.recordStrangers()
 	s.audit = audit.NewLog(audit.Config{
@@ -121,6 +124,7 @@ func (s *Server) privateRoutes(maxCodeBytes int) *router {
 	private.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
 	private.HandleFunc("POST "+apiv1.InvokePath+"{function}", s.invoke)
+	private.HandleFunc(directPattern, s.direct)
 	private.Handle("GET /metrics", s.config.Metrics)
 	private.Handle("GET /metrics/instances", s.config.Metrics)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
@@ -153,6 +157,7 @@ func (s *Server) Peer() http.Handler {
 	mux.Handle("GET "+progressPath, answerJSON(func(*http.Request) catalog.Progress { return s.config.Catalog.Progress() }))
 	mux.Handle("GET "+auditPath, answerJSON(func(*http.Request) []audit.Entry { return s.audit.Waiting() }))
 	mux.HandleFunc("POST "+auditPath, s.adoptEntries)
+	mux.HandleFunc("POST "+directPeerPath, s.directForPeer)
 	mux.Handle("GET "+glancePath, answerJSON(func(r *http.Request) *Glance { return s.glance(r.FormValue("function")) }))
 	mux.Handle("GET "+siteGlancesPath, answerJSON(func(r *http.Request) []*Glance { return s.siteGlances(r.FormValue("function")) }))
 	return mux

@@ -10,12 +10,15 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/runtime/output"
 )
 
 const (
 	// maxTail bounds an answer, and is also shared out among the nodes asked.
 	maxTail         = 10_000
 	leastTailOfNode = 16
+	// maxTailBytes is shared out too. A node gives at least one line.
+	maxTailBytes = 24 << 20
 )
 
 // Tail implements AuthorService.
@@ -68,8 +71,9 @@ func (s *Server) NodeTail(_ context.Context, request *apiv1.NodeTailRequest) (*a
 	if !filter.GetEvents() {
 		// One more than none, to learn where the end is.
 		lines, missed := s.config.Output.After(filter.GetFunction(), cursor.Seq, max(last, 1))
-		tail.Missed = int64(missed)
-		for _, line := range lines {
+		beyond := linesBeyond(lines, s.tailBytes(filter))
+		tail.Missed = int64(missed + beyond)
+		for _, line := range lines[beyond:] {
 			cursor.Seq = line.Seq
 			tail.Lines = append(tail.Lines, &apiv1.OutputLine{
 				Time: timestamppb.New(line.Time), Node: s.config.Name, Instance: line.Instance, Text: line.Text,
@@ -86,6 +90,24 @@ func (s *Server) NodeTail(_ context.Context, request *apiv1.NodeTailRequest) (*a
 	}
 	tail.Events = newest(tail.Events, last, &tail.Missed)
 	return tail, nil
+}
+
+func (s *Server) tailBytes(filter *apiv1.TailFilter) int {
+	if filter.GetNode() != "" {
+		return maxTailBytes
+	}
+	return maxTailBytes / max(len(s.config.Catalog.View().Members), 1)
+}
+
+// linesBeyond counts the oldest lines that must be left out, for the rest to fit.
+func linesBeyond(lines []output.Line, bytes int) int {
+	for i, line := range slices.Backward(lines) {
+		bytes -= len(line.Text)
+		if bytes < 0 {
+			return min(i+1, len(lines)-1)
+		}
+	}
+	return 0
 }
 
 // concerns allows for events about images, which name only a snapshot.

@@ -8,8 +8,8 @@ import (
 
 const (
 	// Each function has its own lines, so a noisy one pushes out no other's.
-	linesKept     = 1000
-	functionsKept = 256
+	linesKept, bytesKept = 10_000, 4 << 20
+	functionsKept        = 256
 )
 
 // A Line is one line of an instance's standard output or error.
@@ -28,7 +28,8 @@ type Log struct {
 }
 
 type ring struct {
-	lines       []Line // line n is at (n-first) % linesKept
+	lines       []Line // the newest, of which the last has the number last
+	bytes       int
 	first, last uint64
 }
 
@@ -42,11 +43,10 @@ func (l *Log) Add(function, instance, text string) {
 	}
 	l.added++
 	r.last++
-	line := Line{r.last, time.Now(), instance, text}
-	if len(r.lines) < linesKept {
-		r.lines = append(r.lines, line)
-	} else {
-		r.lines[(r.last-r.first)%linesKept] = line
+	r.lines, r.bytes = append(r.lines, Line{r.last, time.Now(), instance, text}), r.bytes+len(text)
+	for len(r.lines) > linesKept || r.bytes > bytesKept {
+		r.bytes -= len(r.lines[0].Text)
+		r.lines[0], r.lines = Line{}, r.lines[1:]
 	}
 }
 
@@ -60,7 +60,7 @@ func (l *Log) newRing(function string) *ring {
 		var quietest string
 		var since time.Time
 		for name, r := range l.rings {
-			if at := r.lines[(r.last-r.first)%linesKept].Time; quietest == "" || at.Before(since) {
+			if at := r.lines[len(r.lines)-1].Time; quietest == "" || at.Before(since) {
 				quietest, since = name, at
 			}
 		}
@@ -81,10 +81,7 @@ func (l *Log) After(function string, seq uint64, limit int) (lines []Line, misse
 	}
 	wanted := r.last - max(seq, r.first-1)
 	count := min(wanted, uint64(min(max(limit, 0), len(r.lines))))
-	for n := r.last - count + 1; n <= r.last; n++ {
-		lines = append(lines, r.lines[(n-r.first)%linesKept])
-	}
-	return lines, int(wanted - count)
+	return append(lines, r.lines[len(r.lines)-int(count):]...), int(wanted - count)
 }
 
 // Forget drops a function's lines.

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// spoolPatience is how long a line waits to be written before its writer goes on.
+	// spoolPatience is how long lines wait to be written, in all, in any one second. Then their writers go on.
 	spoolPatience = 50 * time.Millisecond
 	maxSpooled    = 4 << 20
 )
@@ -23,7 +23,9 @@ type Spool struct {
 	queue   [][]byte
 	bytes   int
 	lost    int
-	behind  bool          // a line has waited in vain, and the queue has not been empty since
+	behind  bool      // a line has waited in vain, and the queue has not been empty since
+	second  time.Time // when the waits now being added up began
+	waited  time.Duration
 	emptied chan struct{} // nil while nothing is being written
 }
 
@@ -42,10 +44,17 @@ func (s *Spool) Write(line []byte) (int, error) {
 		s.emptied = make(chan struct{})
 		go s.drain()
 	}
-	behind := s.behind
+	began := time.Now()
+	if began.Sub(s.second) > time.Second {
+		s.second, s.waited = began, 0
+	}
+	behind, patience := s.behind, spoolPatience-s.waited
 	s.mu.Unlock()
-	if !behind {
-		s.Flush(spoolPatience)
+	if !behind && patience > 0 {
+		s.Flush(patience)
+		s.mu.Lock()
+		s.waited += time.Since(began)
+		s.mu.Unlock()
 	}
 	return len(line), nil
 }

@@ -2,25 +2,35 @@ package output
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 )
 
 const (
-	// MaxLineBytes is where a line is cut.
-	MaxLineBytes      = 1024
-	maxLinesPerSecond = 50
+	// MaxLineBytes is the longest line that is kept whole.
+	MaxLineBytes = 64 << 10
+	// MaxQuoteBytes is how much is shown of a longer one, and of any line that an error quotes.
+	MaxQuoteBytes = 1024
+	// calmWrites is how many reads of its pipe a process gets each second with no floodPause.
+	calmWrites = 50
 	// floodPause lets 8 MB a second through, with the 32 KiB that io.Copy reads at once.
 	floodPause = 4 * time.Millisecond
 )
 
+// notePrefix begins the lines that the node itself writes into an instance's output, each in one write.
+const notePrefix = "forktree: "
+
 // thrown matches the line on which Node.js or Java names an exception.
 var thrown = regexp.MustCompile(`^(\w*Error( \[\w+\])?: |Exception in thread )`)
 
-// A Writer turns what a process prints into log records, dropping what is too
-// long or too much.
+// A Writer turns what a process prints into log records. It drops what is too
+// long or too much, and says so in a line of JSON.
 type Writer struct {
 	Redactor // knows the secrets that the process was told
 
@@ -28,15 +38,17 @@ type Writer struct {
 	log         *slog.Logger
 	keep        func(line string) // may be nil
 	line        []byte
-	second      time.Time // when the lines now being counted began
-	lines       int
+	length      int // of the line so far, with what did not fit
+	budget      budget
+	dropped     struct{ lines, bytes int } // and not reported yet
+	second      time.Time                  // when the writes now being counted began
 	writes      int
 	last        []byte
 	lastIsFatal bool
 }
 
 // NewWriter returns a writer for one process.
-func NewWriter(log *slog.Logger) *Writer { return &Writer{log: log} }
+func NewWriter(log *slog.Logger) *Writer { return &Writer{log: log, budget: newBudget()} }
 
 // Label says whose all later lines are, and who else gets them.
 func (o *Writer) Label(function, instance string, keep func(function, instance, line string)) {
@@ -67,37 +79,65 @@ func (o *Writer) Write(text []byte) (int, error) {
 func (o *Writer) take(text []byte) (flood bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if now := time.Now(); now.Sub(o.second) > time.Second {
-		o.second, o.lines, o.writes = now, 0, 0
+	now := time.Now()
+	if now.Sub(o.second) > time.Second {
+		o.second, o.writes = now, 0
+	}
+	if isNote(text) { // which must not land in the middle of the process's line
+		o.emit(now, text[:len(text)-1], len(text)-1)
+		text = nil
 	}
 	for part := range bytes.Lines(text) {
 		part, ended := bytes.CutSuffix(part, []byte("\n"))
 		o.line = append(o.line, part[:min(len(part), MaxLineBytes-len(o.line))]...)
-		if ended && len(o.line) > 0 {
-			o.emit(o.line)
-			o.line = o.line[:0]
+		o.length += len(part)
+		if ended && o.length > 0 {
+			o.emit(now, o.line, o.length)
+			o.line, o.length = o.line[:0], 0
 		}
 	}
 	o.writes++
-	return o.writes > maxLinesPerSecond
+	return o.writes > calmWrites
 }
 
-func (o *Writer) emit(printed []byte) {
+func isNote(text []byte) bool {
+	return bytes.HasPrefix(text, []byte(notePrefix)) && bytes.IndexByte(text, '\n') == len(text)-1
+}
+
+// emit takes a line, or the beginning of one of that length.
+func (o *Writer) emit(now time.Time, printed []byte, length int) {
+	quote := printed[:min(length, MaxQuoteBytes)]
 	if !o.lastIsFatal { // a stack trace follows the line that matters
-		o.last = append(o.last[:0], printed...)
-		o.lastIsFatal = isFatal(printed)
+		o.last = append(o.last[:0], quote...)
+		o.lastIsFatal = isFatal(quote)
 	}
-	var line string
-	switch o.lines++; {
-	case o.lines <= maxLinesPerSecond:
-		line = o.shown(printed)
-		o.log.Info("function output", "line", line)
-	case o.lines == maxLinesPerSecond+1:
-		line = "function output is dropped for the rest of this second"
-		o.log.Warn(line)
+	if length > MaxLineBytes {
+		printed = quote
+	}
+	switch {
+	case !o.budget.allows(now, len(printed)):
+		if o.dropped.lines == 0 {
+			time.AfterFunc(time.Second, o.reportDrops)
+		}
+		o.dropped.lines++
+		o.dropped.bytes += length
+	case length > MaxLineBytes:
+		start, _ := json.Marshal(o.shown(quote)) // a string cannot fail
+		o.pass(slog.LevelWarn, fmt.Sprintf(`{"forktree":"a line was too long","bytes":%d,"start":%s}`, length, start))
 	default:
-		return
+		o.pass(slog.LevelInfo, strings.ToValidUTF8(o.Redact(string(printed)), "\uFFFD"))
 	}
+}
+
+func (o *Writer) reportDrops() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pass(slog.LevelWarn, fmt.Sprintf(`{"forktree":"output was dropped","lines":%d,"bytes":%d}`, o.dropped.lines, o.dropped.bytes))
+	o.dropped.lines, o.dropped.bytes = 0, 0
+}
+
+func (o *Writer) pass(level slog.Level, line string) {
+	o.log.Log(context.Background(), level, "function output", "line", line)
 	if o.keep != nil {
 		o.keep(line)
 	}
@@ -109,7 +149,7 @@ func isFatal(line []byte) bool {
 		bytes.IndexByte(line, 'E') >= 0 && len(line) > len("Error: ") && thrown.Match(line)
 }
 
-func (o *Writer) shown(line []byte) string { return o.redact(string(line), len(line) == MaxLineBytes) }
+func (o *Writer) shown(line []byte) string { return o.redact(string(line), len(line) == MaxQuoteBytes) }
 
 // LastWords returns the line most likely to say why the process died.
 func (o *Writer) LastWords() string {

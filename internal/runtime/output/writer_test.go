@@ -16,7 +16,7 @@ import (
 )
 
 func TestOneSecretDoesNotUncoverAnother(t *testing.T) {
-	filler := strings.Repeat(".", MaxLineBytes-len("hunter"))
+	filler := strings.Repeat(".", MaxQuoteBytes-len("hunter"))
 	for name, c := range map[string]struct {
 		secrets         []string
 		printed, logged string

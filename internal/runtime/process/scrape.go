@@ -14,5 +14,5 @@ func (in *instance) Scrape(request []byte, maxBytes int64, deadline time.Time) (
 	c := in.client
 	c.maxBodyBytes, c.skims = maxBytes, false
 	response, _, err := c.do(context.Background(), nil, request, deadline)
-	return response, err
+	return response, in.output.RedactError(err)
 }

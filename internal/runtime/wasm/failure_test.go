@@ -122,16 +122,24 @@ func processState(pid int) (state string) {
 }
 
 func TestOutputIsLoggedWithinBounds(t *testing.T) {
-	var log bytes.Buffer
-	r, _ := wasm.New(wasm.Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	log := value(os.Create(t.TempDir() + "/log"))
+	defer log.Close()
+	r, _ := wasm.New(wasm.Config{Log: slog.New(slog.NewTextHandler(log, nil))})
 	defer r.Close()
 	clone, err := r.Clone(t.Context(), unruly(t).spec())
 	if err != nil {
 		t.Fatal(err)
 	}
+	began := time.Now()
 	get(t, clone, "/flood")
 	end(clone)
-	if text := log.String(); !strings.Contains(text, "function=unruly") || !strings.Contains(text, "dropped") || len(text) > 2<<20 {
+	const recordShare = 1.25 // a record is longer than its line
+	allowed := (2 + time.Since(began).Seconds()) * (1 << 20) * recordShare
+	var text string
+	for ; !strings.Contains(text, "dropped") && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		text = string(value(os.ReadFile(log.Name())))
+	}
+	if !strings.Contains(text, "function=unruly") || !strings.Contains(text, "dropped") || float64(len(text)) > allowed {
 		t.Errorf("8 MB of output left %d bytes of log: %.200s", len(text), text)
 	}
 }

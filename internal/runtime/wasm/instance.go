@@ -217,7 +217,7 @@ func (in *instance) failure(report []byte) failure { return failure(in.quote(rep
 // quote makes a guest's words fit for an error or a log.
 func (in *instance) quote(words []byte) string {
 	text := in.output.Redact(string(words))
-	return text[:min(len(text), output.MaxLineBytes)]
+	return text[:min(len(text), output.MaxQuoteBytes)]
 }
 
 func (in *instance) fail(outcome, err error) error { return &death{outcome, in.killFor(err)} }
