@@ -14,6 +14,15 @@ groups:
         annotations:
           summary: "{{ $labels.function }} loses {{ $value | humanizePercentage }} of its requests"
           description: They are refused, failed or late. The dashboard's scale-outs say what is short.
+      - alert: ForktreeRevisionFails
+        expr: |
+          sum by (function, revision) (rate(forktree_revision_requests_total{code="5xx"}[2m]))
+          / sum by (function, revision) (rate(forktree_revision_requests_total[2m])) > 0.05
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Revision {{ $labels.revision }} of {{ $labels.function }} fails {{ $value | humanizePercentage }} of its requests"
+          description: "`forktree logs` may say why. If the revision is new, run `forktree rollback`."
       - alert: ForktreeQuotaNearlySpent
         expr: sum by (function) (forktree_instances) > 0.9 * max by (function) (forktree_quota)
         for: 5m

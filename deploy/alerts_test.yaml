@@ -65,3 +65,19 @@ tests:
             exp_annotations:
               summary: The fleet can run only 60 instances of cramped, which is under its quota
               description: Nodes are full, unfit, draining or down. Add nodes, or lower the quota.
+
+  - name: a canary that fails shows, however small its share
+    interval: 15s
+    input_series:
+      - {series: 'forktree_revision_requests_total{function="shop",revision="1",code="2xx"}', values: 0+10000x20}
+      - {series: 'forktree_revision_requests_total{function="shop",revision="1",code="5xx"}', values: 0+10x20}
+      - {series: 'forktree_revision_requests_total{function="shop",revision="2",code="2xx"}', values: 0+10x20}
+      - {series: 'forktree_revision_requests_total{function="shop",revision="2",code="5xx"}', values: 0+10x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ForktreeRevisionFails
+        exp_alerts:
+          - exp_labels: {severity: critical, function: shop, revision: "2"}
+            exp_annotations:
+              summary: Revision 2 of shop fails 50% of its requests
+              description: "`forktree logs` may say why. If the revision is new, run `forktree rollback`."

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/plan/quota"
 )
 
 type quietHost struct{ fakeHost }

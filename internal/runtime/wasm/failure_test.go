@@ -130,17 +130,16 @@ func TestOutputIsLoggedWithinBounds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	began := time.Now()
-	get(t, clone, "/flood")
-	end(clone)
-	const recordShare = 1.25 // a record is longer than its line
-	allowed := (2 + time.Since(began).Seconds()) * (1 << 20) * recordShare
-	var text string
-	for ; !strings.Contains(text, "dropped") && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+	defer end(clone)
+	began, text := time.Now(), ""
+	for floods := 0; floods < 10 && !strings.Contains(text, "dropped"); floods++ { // drops are reported a second later
+		get(t, clone, "/flood")
 		text = string(value(os.ReadFile(log.Name())))
 	}
+	const recordShare = 1.1 // a record is longer than its line
+	allowed := (2 + time.Since(began).Seconds()) * (1 << 20) * recordShare
 	if !strings.Contains(text, "function=unruly") || !strings.Contains(text, "dropped") || float64(len(text)) > allowed {
-		t.Errorf("8 MB of output left %d bytes of log: %.200s", len(text), text)
+		t.Errorf("floods of 8 MB left %d bytes of log: %.200s", len(text), text)
 	}
 }
 
