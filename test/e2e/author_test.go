@@ -162,8 +162,9 @@ func TestListLogsEventsAndCompletion(t *testing.T) {
 		t.Errorf("a line was repeated, or kept its escape:\n%q", seen)
 	}
 
-	askCurious(t, cluster.Nodes[1], "/print", strings.Repeat("flood\n", 500), "")
-	if seen := await("dropped"); strings.Count(seen, "flood") > 100 {
+	began := time.Now()
+	askCurious(t, cluster.Nodes[1], "/print", strings.Repeat("flood\n", 40_000), "")
+	if seen := await("dropped"); float64(strings.Count(seen, "flood")) > 2000*(2+time.Since(began).Seconds()) {
 		t.Errorf("%d lines of a flood got through", strings.Count(seen, "flood"))
 	}
 	var line struct{ Node, Instance, Text string }
