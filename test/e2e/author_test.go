@@ -163,7 +163,7 @@ func TestListLogsEventsAndCompletion(t *testing.T) {
 	}
 
 	began := time.Now()
-	askCurious(t, cluster.Nodes[1], "/print", strings.Repeat("flood\n", 40_000), "")
+	askCurious(t, cluster.Nodes[1], "/flood", "", "")
 	if seen := await("dropped"); float64(strings.Count(seen, "flood")) > 2000*(2+time.Since(began).Seconds()) {
 		t.Errorf("%d lines of a flood got through", strings.Count(seen, "flood"))
 	}

@@ -77,10 +77,13 @@ func answer(path, q, then string) (any, error) {
 	case "/secret":
 		value, err := sdk.Secret(q)
 		fmt.Println("it is", value)
-		fmt.Println(strings.Repeat(".", 1024-len(value)+2) + value) // the line is cut inside it
+		fmt.Println(strings.Repeat(".", 1024-len(value)+2) + value + strings.Repeat(".", 64<<10)) // the line is cut inside it
 		return value, err
 	case "/print":
 		fmt.Println(q)
+		return "", nil
+	case "/flood":
+		fmt.Print(strings.Repeat("flood\n", 40_000))
 		return "", nil
 	case "/sleep":
 		fmt.Println("asleep")
