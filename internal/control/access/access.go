@@ -30,8 +30,8 @@ func (r Role) Includes(other Role) bool {
 	return needed >= 0 && slices.Index(roles, r) >= needed
 }
 
-// maxGrantNames bounds a grant, which every node holds.
-const maxGrantNames = 64
+// These bound a grant, which every node holds.
+const maxGrantNames, maxHostBytes = 64, 253
 
 // A Grant is what a token may do. The zero value allows nothing.
 type Grant struct {
@@ -51,6 +51,8 @@ func (g Grant) Validate() error {
 		return fmt.Errorf("the role must be viewer, deployer or admin, not %q", g.Role)
 	case len(g.Functions)+extras > maxGrantNames:
 		return fmt.Errorf("a token may list %d functions, secrets, hosts and calls in all", maxGrantNames)
+	case slices.ContainsFunc(g.Hosts, func(host string) bool { return len(host) > maxHostBytes }):
+		return fmt.Errorf("a host name may have %d characters at most", maxHostBytes)
 	case extras > 0 && (!g.Limited() || g.Role == Viewer):
 		return errors.New("secrets, hosts and calls can be granted only to a deployer or an admin that is limited to functions")
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -124,19 +125,19 @@ func checkReach(grant access.Grant, view *catalog.View, request any) error {
 }
 
 func reachOf(grant access.Grant, view *catalog.View) access.Reach {
-	return grant.Reach(ownManifests(grant, view))
+	return grant.Reach(keptManifests(view, grant.Functions))
 }
 
-func ownManifests(grant access.Grant, view *catalog.View) (own []manifest.Function) {
-	for _, name := range grant.Functions {
+func keptManifests(view *catalog.View, functions []string) (kept []manifest.Function) {
+	for _, name := range functions {
 		if fn, deployed := view.Functions[name]; deployed {
-			own = append(own, fn.Spec)
+			kept = append(kept, fn.Spec)
 			for _, revision := range fn.Revisions() {
-				own = append(own, revision.Spec)
+				kept = append(kept, revision.Spec)
 			}
 		}
 	}
-	return own
+	return kept
 }
 
 func checkOwnSecret(grant access.Grant, view *catalog.View, name string) error {
@@ -149,17 +150,24 @@ func checkOwnSecret(grant access.Grant, view *catalog.View, name string) error {
 
 // checkSharedLimits refuses to lower a limit on a host's connections for other functions, since the lowest holds for all.
 func checkSharedLimits(grant access.Grant, view *catalog.View, fn manifest.Function) error {
-	own := ownManifests(grant, view)
+	own := keptManifests(view, grant.Functions)
+	others := keptManifests(view, slices.DeleteFunc(slices.Collect(maps.Keys(view.Functions)), grant.Covers))
 	for host, limit := range fn.ConnectionLimits {
 		hadIt := func(before manifest.Function) bool {
-			former := outbound.LimitOf(before.ConnectionLimits, host)
-			return former > 0 && former <= limit
+			former, set := before.ConnectionLimits[host]
+			return set && former <= limit
 		}
-		for name, other := range view.Functions {
-			if !grant.Covers(name) && outbound.LimitOf(other.Spec.ConnectionLimits, host) > limit && !slices.ContainsFunc(own, hadIt) {
-				return fmt.Errorf("other functions share the connections to %s, so lowering their limit needs a token "+
-					"that is not limited to functions", host)
+		isLowered := func(other manifest.Function) bool {
+			for theirHost, theirLimit := range other.ConnectionLimits {
+				if theirLimit > limit && outbound.Overlap(host, theirHost) {
+					return true
+				}
 			}
+			return false
+		}
+		if !slices.ContainsFunc(own, hadIt) && slices.ContainsFunc(others, isLowered) {
+			return fmt.Errorf("other functions share the connections to %s, so lowering their limit needs a token "+
+				"that is not limited to functions", host)
 		}
 	}
 	return nil

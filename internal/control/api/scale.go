@@ -73,6 +73,9 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 		return catalog.ScaleOut{}, err
 	}
 	if recorded, ok := view.ScaleOuts[request.Id]; ok {
+		if who := callerOf(ctx); who.Limited() && !who.Covers(recorded.Function) {
+			return catalog.ScaleOut{}, errorf(connect.CodeAlreadyExists, "the id %s has been used; choose another", request.Id)
+		}
 		if recorded.Function != request.Function || recorded.Instances != int(request.Instances) {
 			return catalog.ScaleOut{}, errorf(connect.CodeAlreadyExists,
 				"the id %s was used to scale %s to %d; choose another", request.Id, recorded.Function, recorded.Instances)

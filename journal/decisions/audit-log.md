@@ -1,0 +1,35 @@
+# The audit log
+
+## The problem
+
+Every change needs an entry that outlives its node. But `scale` and `node stop` work without a quorum, a scale-out's time is one
+of the figures that the project is judged by, and anyone who reaches the control port can ask for a change.
+
+## Where entries go
+
+Only the last option was built.
+
+| Option | Fault |
+|---|---|
+| A file on each node | Lost with the node. |
+| etcd, before the change | A round trip before every scale-out, and no scale-out without a quorum. |
+| etcd, after the change | A node that dies between the two leaves a change with no entry. |
+| **etcd, beside the change and inside it** | Three writes a change, of which none is waited for before the work begins. |
+
+`begun` is sent as the call starts. `applied` is one more put in the command's own transaction, which costs no round trip, and
+makes it impossible for the catalog to have a change without its entry. The outcome follows, and deletes the earlier keys. Each
+stage has its own key, so a write that comes late or twice undoes nothing. A call that reported failure although its transaction
+went through reads `applied`.
+
+The answer waits for the first entry to be safe, until 2 s after the call began at most. If etcd takes over 0.5 s, safe means
+synced to the node's disk and offered to three others. While etcd is well, no disk but etcd's is touched.
+
+What remains: a scale-out, a stop, or a drain that is passed to another node has no transaction on the node that took the call.
+If that node dies within one round trip to etcd, and before it answers, the change may have no entry.
+
+## The bound
+
+One ring would let a stranger, or a viewer, push out the history. There are three, by who can write to them. Within one, the
+token with the most entries loses its oldest, so a deployer who floods the log displaces another's entries only while that other
+has more than it. It can still push out its own. Strangers are also limited in rate, or they could make every node write to etcd
+without pause; tokens that have ended have their own allowance, so that noise does not hide them.
