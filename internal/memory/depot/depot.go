@@ -122,7 +122,7 @@ type Depot struct {
 	orphans  Orphans
 }
 
-// Open clears away half-written copies, encrypts anew those that need a former key,
+// Open clears away half-written copies, encrypts those that are in the clear or need a former key,
 // and starts to verify them all.
 func Open(config Config) (*Depot, error) {
 	if config.Slots == 0 {

@@ -42,16 +42,12 @@ func (d *Depot) openStore() (err error) {
 		if err := d.retireFormerKey(id); err != nil {
 			return err
 		}
+		d.encryptIfClear(id)
 		d.copies[id] = &storedCopy{id: id}
 	}
 	d.running.Go(func() {
 		for _, id := range ids {
 			d.checkAtStart(id)
-		}
-		for _, id := range d.Stored() {
-			if err := d.rekey(id); err != nil && d.ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
-				d.config.Log.Warn("a stored copy stays in the clear until the next start", "snapshot", id.Short(), "err", err)
-			}
 		}
 	})
 	return nil
@@ -91,6 +87,17 @@ func (d *Depot) retireFormerKey(id snapshot.ID) error {
 		return fmt.Errorf("snapshot %s may still be stored under the former join token, so keep that: %w", id.Short(), err)
 	}
 	return nil
+}
+
+// encryptIfClear rewrites a copy that 0.1 stored. That is done before the depot
+// opens, since a copy whose file changes later stops counting until it is read again.
+func (d *Depot) encryptIfClear(id snapshot.ID) {
+	if !d.store.IsOutdated(id) {
+		return
+	}
+	if err := d.rekey(id); err != nil {
+		d.config.Log.Warn("a stored copy stays in the clear until the next start", "snapshot", id.Short(), "err", err)
+	}
 }
 
 func (d *Depot) rekey(id snapshot.ID) error {

@@ -167,6 +167,16 @@ func (s *Store) Rekey(ctx context.Context, id ID) error {
 	return w.Commit()
 }
 
+// IsOutdated reports whether a copy opens, and Rekey would write it anew.
+func (s *Store) IsOutdated(id ID) bool {
+	file, err := s.Open(id)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return file.outdated
+}
+
 // List returns the snapshots that have a file, without verifying them.
 func (s *Store) List() ([]ID, error) {
 	entries, err := os.ReadDir(s.dir)

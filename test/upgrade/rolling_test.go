@@ -1,0 +1,96 @@
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/sys/version"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
+)
+
+var buyer = http.Client{Timeout: time.Minute}
+
+func get(url string) (status int, body string, err error) {
+	response, err := buyer.Get(url)
+	if err != nil {
+		return 0, "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return response.StatusCode, string(text), err
+}
+
+// sell has buyers check their answers at one gateway until stop is called, as when a balancer takes it out.
+func sell(t *testing.T, gateway string, answers *atomic.Int64) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var buyers sync.WaitGroup
+	for id := range 4 {
+		buyers.Go(func() {
+			for n := 0; poll.Sleep(ctx, 10*time.Millisecond); n++ {
+				name := fmt.Sprint(id, "-", n)
+				status, body, err := get(gateway + "/function/greeter/?name=" + name)
+				if err != nil || status != http.StatusOK || body != "Hello "+name+" sesame" {
+					t.Errorf("%s answered buyer %s with %d %q, %v", gateway, name, status, body, err)
+					return
+				}
+				answers.Add(1)
+			}
+		})
+	}
+	stop = func() { cancel(); buyers.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
+	old := startRelease(t, "c10dbb62")
+	current := old.upgraded()
+	old.setSecret("key", "sesame")
+	old.deployGreeter("greeter", "min: 3", "Hello")
+
+	var answers atomic.Int64
+	sellMore := func() {
+		t.Helper()
+		want := answers.Load() + 1000
+		clustertest.Eventually(t, func() error {
+			if got := answers.Load(); got < want && !t.Failed() {
+				return fmt.Errorf("%d of %d answers", got, want)
+			}
+			return nil
+		})
+	}
+	var stops []func()
+	for _, gateway := range old.cluster.Gateways() {
+		stops = append(stops, sell(t, gateway, &answers))
+	}
+	for i, node := range old.cluster.Nodes {
+		sellMore()
+		stops[i]()
+		current.check(node.Stop(2 * time.Minute))
+		node.Binary = current.program
+		clustertest.Restart(t, node)
+		clustertest.Eventually(t, func() error {
+			if status, body, err := get(node.GatewayURL() + "/readyz"); status != http.StatusOK {
+				return fmt.Errorf("%s is not ready: %s, %v", node.Name, body, err)
+			}
+			return nil
+		})
+		sell(t, node.GatewayURL(), &answers)
+	}
+	sellMore()
+	current.deployGreeter("greeter", "min: 3\nclone: true", "Hello")
+	sellMore()
+	t.Logf("%d requests were answered", answers.Load())
+
+	if status := current.run("status"); strings.Count(status, " "+version.String()+" ") != len(current.cluster.Nodes) {
+		t.Errorf("not every node is of version %s:\n%s", version.String(), status)
+	}
+}
