@@ -32,8 +32,6 @@ func (sh shell) run(t *testing.T, program string, args ...string) string {
 }
 
 func TestInstalledProgramRunsANewProjectInEachLanguage(t *testing.T) {
-	processtest.Need(t, "shop-node")
-	processtest.Need(t, "shop-java")
 	testenv.Tool(t, "dpkg-deb")
 	sh, root := shell(t.TempDir()), clustertest.Root(t)
 	sh.run(t, "go", "build", "-C", root, "-buildvcs=false", "-o", string(sh)+"/built", "./cmd/forktree")
@@ -46,7 +44,23 @@ func TestInstalledProgramRunsANewProjectInEachLanguage(t *testing.T) {
 		test -x root/DEBIAN/postinst -a -e root/usr/share/forktree/servers.conf`)
 	unit := sh.run(t, "cat", "root/usr/lib/systemd/system/forktree.service")
 	forktree := filepath.Join(string(sh), "root", regexp.MustCompile(`ExecStart=(\S+)`).FindStringSubmatch(unit)[1])
+	sh.runNewProjects(t, forktree)
+}
 
+func TestProgramInstalledFromAGitURLNeedsNoCheckout(t *testing.T) {
+	sh, root := shell(t.TempDir()), clustertest.Root(t)
+	if _, err := os.Stat(root + "/.git"); err != nil {
+		t.Skip("this is a source archive, and no repository")
+	}
+	sh.run(t, "sh", "-ec", `git clone --quiet --depth=1 "file://$1" checkout
+		GOBIN=$PWD/bin go install -C checkout -trimpath ./cmd/forktree
+		rm -rf checkout`, "sh", root)
+	sh.runNewProjects(t, string(sh)+"/bin/forktree")
+}
+
+func (sh shell) runNewProjects(t *testing.T, forktree string) {
+	processtest.Need(t, "shop-node")
+	processtest.Need(t, "shop-java")
 	sh.run(t, forktree, "up", "--sites=1", "--nodes-per-site=2", "--standby-mb=256", "--detach")
 	t.Cleanup(func() { sh.run(t, forktree, "down") })
 	for _, language := range []string{"go", "node", "python", "java"} {
