@@ -79,6 +79,9 @@ func Identity() string {
 // function or to try a new instance. Such a request should have no side effects.
 func IsSample(r *http.Request) bool { return r.Header.Get(abi.SampleHeader) == "1" }
 
+// IsRehearsal reports whether the request comes from `forktree rehearse`, and not from a buyer. No buyer can make it true.
+func IsRehearsal(r *http.Request) bool { return r.Header.Get(abi.RehearsalHeader) == "1" }
+
 // Block waits with all goroutines stopped, as if it were computing. It is for
 // benchmarks, and costs less than time.Sleep. With a concurrency above 1 it is time.Sleep.
 func Block(d time.Duration) { block(d) }

@@ -15,6 +15,10 @@ import (
 // itself sends it, so that a function can leave out its side effects.
 const SampleHeader = "Forktree-Sample"
 
+// RehearsalHeader is set to "1" on the requests of `forktree rehearse`, and on calls that are known to be for them.
+// A call that may or may not be has MaybeRehearsalHeader instead. A client can set neither.
+const RehearsalHeader, MaybeRehearsalHeader = "Forktree-Rehearsal", "Forktree-Maybe-Rehearsal"
+
 // ClientAddrHeader holds the client's address as ip:port. The gateway sets it on
 // every client's request, and a client cannot.
 const ClientAddrHeader = "Forktree-Client-Addr"

@@ -74,7 +74,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`
 	node.AddCommand(drainNodeCommand(), resumeNodeCommand(), stopNodeCommand(), removeNodeCommand())
 	root.AddCommand(
 		upCommand(), downCommand(),
-		newCommand(), examplesCommand(), buildCommand(), deployCommand(), invokeCommand(), scaleCommand(), setCommand(),
+		newCommand(), examplesCommand(), buildCommand(), deployCommand(), invokeCommand(), scaleCommand(), rehearseCommand(), setCommand(),
 		listCommand(), describeCommand(), logsCommand(), eventsCommand(), secretCommand(), deleteCommand(),
 		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
 		treeCommand(), explainCommand(), statusCommand(), dashboardCommand(),

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"encoding/binary"
+	"maps"
 	"net/http"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -27,9 +28,28 @@ func (f Function) HookRequest(path string, header http.Header) []byte {
 	return f.ownRequest(http.MethodPost, path, header, nil)
 }
 
-// ownRequest makes the body a gRPC call's one message, unless the header says that it is something else.
-// "/" names no method, and stands for the health check.
 func (f Function) ownRequest(method, path string, header http.Header, body []byte) []byte {
+	method, path, body = f.frame(method, path, header, body)
+	return abi.AppendRequest(nil, method, path, f.ProbeHost(), header, body)
+}
+
+// AsSent returns a request that is written like a sample as a client would send it.
+func (f Function) AsSent(r Request) Request {
+	if !f.SpeaksH2C() {
+		return r
+	}
+	framed := Request{Header: http.Header{}}
+	maps.Copy(framed.Header, r.Header)
+	framed.Method, framed.Path, framed.Binary = f.frame(r.Method, r.Path, framed.Header, append([]byte(r.Body), r.Binary...))
+	if !abi.IsGRPC(framed.Header.Get("Content-Type")) {
+		return r
+	}
+	return framed
+}
+
+// frame makes the body a gRPC call's one message, unless the header says that it is something else.
+// "/" names no method, and stands for the health check.
+func (f Function) frame(method, path string, header http.Header, body []byte) (string, string, []byte) {
 	contentType := header.Get("Content-Type")
 	if f.speaksGRPC() && contentType == "" {
 		contentType = abi.GRPC
@@ -42,5 +62,5 @@ func (f Function) ownRequest(method, path string, header http.Header, body []byt
 			path = GRPCHealthCheck
 		}
 	}
-	return abi.AppendRequest(nil, method, path, f.ProbeHost(), header, body)
+	return method, path, body
 }

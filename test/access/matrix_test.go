@@ -64,6 +64,11 @@ var expected = map[string]expectation{
 	"AccessService.Tokens":         {"admin", false, `{}`},
 	"AccessService.Audit":          {"admin", true, ofFunction},
 
+	"RehearsalService.BeginRehearsal": {"deployer", true, ofFunction},
+	"RehearsalService.WatchRehearsal": {"deployer", true, ofFunction},
+	"RehearsalPeerService.Generate":   {"node", false, `{}`},
+	"RehearsalPeerService.Read":       {"node", false, `{}`},
+
 	"FollowService.NodeTail": {"node", false, `{}`},
 	"FollowService.CatchUp":  {"node", false, `{}`},
 	"StoreService.Store":     {"node", false, `{}`},

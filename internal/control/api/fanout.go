@@ -31,13 +31,19 @@ func (s *Server) node(name string) apiv1.NodeServiceClient {
 
 // askEach is fanOut for any service.
 func askEach[T any](ctx context.Context, members []catalog.Member, ask func(ctx context.Context, node string) (T, error)) ([]T, []*apiv1.Unreachable) {
+	return askEachWithin(ctx, members, nodePatience, ask)
+}
+
+func askEachWithin[T any](
+	ctx context.Context, members []catalog.Member, patience time.Duration, ask func(ctx context.Context, node string) (T, error),
+) ([]T, []*apiv1.Unreachable) {
 	ctx, cancel := context.WithTimeout(ctx, fanOutPatience)
 	defer cancel()
 	results, errs := make([]T, len(members)), make([]error, len(members))
 	group := newGroup()
 	for i, member := range members {
 		group.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, nodePatience)
+			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			results[i], errs[i] = ask(ctx, member.Name)
 		})

@@ -60,6 +60,9 @@ var rules = map[string]rule{
 	apiv1.ReleaseServiceAddWindowProcedure:    {role: access.Deployer, scope: oneFunction, change: "schedule add"},
 	apiv1.ReleaseServiceRemoveWindowProcedure: {role: access.Deployer, scope: oneFunction, change: "schedule remove"},
 
+	apiv1.RehearsalServiceBeginRehearsalProcedure: {role: access.Deployer, scope: oneFunction, change: "rehearse"},
+	apiv1.RehearsalServiceWatchRehearsalProcedure: {role: access.Deployer, scope: oneFunction, change: "rehearse", onlyRefusals: true},
+
 	"POST " + apiv1.UploadPath:                {role: access.Deployer, scope: ownFunctions, change: "deploy", onlyRefusals: true},
 	"POST " + apiv1.InvokePath + "{function}": {role: access.Deployer, scope: oneFunction, change: "invoke", onlyRefusals: true},
 	directPattern: {role: access.Deployer, scope: oneFunction, change: "invoke", onlyRefusals: true},

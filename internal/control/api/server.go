@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/control/catalog/voter"
 	"github.com/forktree/forktree/internal/control/publish"
+	"github.com/forktree/forktree/internal/control/rehearsal"
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/peer/wallclock"
@@ -50,6 +51,7 @@ type Config struct {
 	Peers      *Peers
 	Metrics    http.Handler
 	Calls      *calls.Listener
+	Rehearsals Rehearsals
 	// Hosts and Domain are as in gateway.Hosts.
 	Hosts  map[string]string
 	Domain string
@@ -74,6 +76,8 @@ type Server struct {
 	uploads uploads
 	sweeper sweeper
 	digest  digest
+
+	generators rehearsal.Generators
 
 	stopping, finishing atomic.Bool  // see AnnounceStop and FinishCalls
 	writes              atomic.Int64 // that are under way
@@ -121,6 +125,7 @@ func (s *Server) privateRoutes(maxCodeBytes int) *router {
 	private.Handle(apiv1.NewReleaseServiceHandler(s, handling(maxCodeBytes)))
 	private.Handle(apiv1.NewAuthorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewNodeServiceHandler(s, handling(maxRequestBytes)))
+	private.Handle(apiv1.NewRehearsalServiceHandler(s, handling(min(maxCodeBytes, maxPlanBytes))))
 	private.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
 	private.HandleFunc("POST "+apiv1.InvokePath+"{function}", s.invoke)
@@ -153,6 +158,7 @@ func (s *Server) Peer() http.Handler {
 	mux.Handle(apiv1.NewNodeServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewFollowServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
+	mux.Handle(apiv1.NewRehearsalPeerServiceHandler(s, handling(maxPlanBytes)))
 	mux.Handle(apiv1.NewStoreServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle("GET "+progressPath, answerJSON(func(*http.Request) catalog.Progress { return s.config.Catalog.Progress() }))
 	mux.Handle("GET "+auditPath, answerJSON(func(*http.Request) []audit.Entry { return s.audit.Waiting() }))

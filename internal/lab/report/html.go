@@ -7,7 +7,6 @@ import (
 	"html/template"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/telemetry/plot"
@@ -24,7 +23,7 @@ var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"count":    func(n int) string { return plot.Grouped(int64(n)) },
 	"number":   func(index int) int { return index + 1 },
 	"isFault":  func(do string) bool { return scenario.Action(do).IsFault() },
-	"some":     some,
+	"some":     plot.Some,
 	"style":    plot.Style,
 }).Parse(pageSource))
 
@@ -94,13 +93,4 @@ func (r *Report) section(name string) section {
 		s.Tree = template.HTML(nodeTree(f.Tree))
 	}
 	return s
-}
-
-// some lists the first few names.
-func some(names []string) string {
-	const most = 6
-	if len(names) <= most {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 }

@@ -27,6 +27,7 @@ type Caller struct {
 	mu          sync.Mutex
 	open        []*Request
 	startsUntil time.Time // or until its first request from a gateway
+	rehearsedAt time.Time // when it last got a rehearsal's request
 }
 
 var lastSerial atomic.Uint64
@@ -62,6 +63,7 @@ type Request struct {
 	caller      *Caller
 	id          []byte
 	sample      bool
+	rehearsal   bool
 	inherited   timedTerms // zero unless it is a call itself
 	began       time.Time
 	untimed     bool
@@ -78,12 +80,15 @@ func (c *Caller) Expect(ctx context.Context, encoded []byte) *Request {
 		Traceparent: field("Traceparent"), Tracestate: field("Tracestate"),
 		ClientKey: field(ClientKeyHeader), ClientAddr: field(abi.ClientAddrHeader),
 	}}
+	r.rehearsal = field(abi.RehearsalHeader) != nil
 	r.inherited, _ = ctx.Value(termsKey{}).(timedTerms)
 	return r
 }
 
 // fromNode reports whether it is the node's own: a sample, a hook or a probe. A warm-up gives its samples ids, as a gateway would.
-func (r *Request) fromNode() bool { return r.id == nil || r.sample && r.inherited.Depth == 0 }
+func (r *Request) fromNode() bool {
+	return r.id == nil || r.sample && !r.rehearsal && r.inherited.Depth == 0
+}
 
 // StopClock is for a request whose timeout does not run from its beginning, as during an upload or a stream.
 func (r *Request) StopClock() {
@@ -105,6 +110,9 @@ func (r *Request) Begin() {
 	r.began = time.Now()
 	if !r.fromNode() {
 		r.caller.startsUntil = time.Time{}
+	}
+	if r.rehearsal {
+		r.caller.rehearsedAt = r.began
 	}
 	r.caller.open = append(r.caller.open, r)
 }
@@ -142,7 +150,7 @@ func (r *Request) terms(now time.Time, ownPriority int) chain.Terms {
 type Clues struct {
 	RequestID, Traceparent []byte
 	Depth                  int
-	Sample                 bool
+	Sample, Rehearsal      bool
 }
 
 // A Call is one that the gateway has, until End.
@@ -152,6 +160,7 @@ type Call struct {
 	Origin
 	// Sample says that the program has passed the mark on, and does have a sample.
 	Sample bool
+	Mark   Mark
 
 	caller *Caller
 	last   *Request // of those that may have made it, the one with the most time; nil if there is none
@@ -168,6 +177,7 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	defer c.mu.Unlock()
 	made, now := Call{caller: c}, time.Now()
 	requests := c.suspects(clues)
+	made.Mark = c.mark(clues, requests, now)
 	terms := make([]chain.Terms, 0, 16)
 	var most time.Duration
 	for _, r := range requests {

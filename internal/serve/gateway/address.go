@@ -40,6 +40,8 @@ type sender struct {
 	asked   []byte // the host that it asked for
 	key     []byte // what it is known by, if not its address
 	proxied bool   // a trusted proxy wrote the request's header
+
+	rehearsal, sample bool // it has shown a pass for these marks
 }
 
 func (s sender) addTo(request *abi.Builder) {
@@ -62,6 +64,7 @@ func (s sender) addTo(request *abi.Builder) {
 	request.AddField([]byte(forwardedFor), s.host)
 	request.AddField([]byte(forwardedProto), scheme)
 	request.AddField([]byte(abi.ClientAddrHeader), s.socket)
+	s.addMarks(request)
 	if len(s.key) > 0 {
 		request.AddField([]byte(clientKeyHeader), s.key)
 	}

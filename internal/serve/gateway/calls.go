@@ -46,6 +46,7 @@ func (f *Function) handleCall(x *Exchange, uri, host string, id abi.Field) {
 	header := &x.request.Header
 	clues := calls.Clues{RequestID: header.Peek(requestIDHeader), Traceparent: header.Peek(tracing.Header)}
 	clues.Sample = len(header.Peek(abi.SampleHeader)) > 0
+	clues.Rehearsal = string(header.Peek(abi.RehearsalHeader)) == "1" // a program may copy an absent one as "undefined"
 	if depth := header.Peek(calls.DepthHeader); len(depth) > 0 {
 		clues.Depth, _ = strconv.Atoi(string(depth)) // what is no number says nothing
 	}
@@ -133,6 +134,7 @@ func (x *Exchange) addCallFields(request *abi.Builder, requestID string) {
 			request.AddField([]byte(tracestateHeader), made.Tracestate)
 		}
 	}
+	made.Mark.AddTo(request)
 	if made.Sample {
 		request.AddField([]byte(abi.SampleHeader), []byte("1"))
 	}

@@ -33,6 +33,7 @@ type Peers interface {
 type Options struct {
 	Hosts   Hosts
 	Proxies Proxies
+	Passes  Passes
 	// ClientHeader, where a request has it, tells clients apart in place of their addresses.
 	ClientHeader string
 	Memory       int64           // the size of the Budget; 0 is DefaultMemory

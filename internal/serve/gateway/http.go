@@ -153,6 +153,9 @@ func splitURI(uri string) (name, rest string, ok bool) {
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
 	from, client := g.identify(x, host)
+	if trouble := f.admitRehearsal(x, &from, id.Value); trouble != nil {
+		return dispatch.Answer{}, trouble
+	}
 	if x.call == nil {
 		x.account.budget.noteCaller(x.account.budget.shareOf(client))
 	}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/forktree/forktree/internal/control/rehearsal"
+	"github.com/forktree/forktree/internal/peer/identity"
+	"github.com/forktree/forktree/internal/plan"
+	rules "github.com/forktree/forktree/internal/plan/node"
+	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/telemetry/event"
+)
+
+func (n *node) passes() gateway.Passes {
+	return gateway.Passes{Key: identity.PassKey(n.Token), Now: n.clock.Now}
+}
+
+// readForRehearsal is api.Rehearsals.Read.
+func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
+	view := n.catalog.View()
+	self, _ := view.Member(n.Name)
+	reading := rehearsal.Reading{
+		Node: n.Name, Machine: self.Machine, Cores: n.loop.machine.Count(), IdleCores: *n.loop.idleCores.Load(),
+		RoomFree: n.loop.shared.Room.Free(), Draining: n.drainer.reached(rules.Replacing),
+		Functions: map[string]rehearsal.FunctionReading{},
+		Gateway:   &rehearsal.Gateway{URL: "http://" + n.GatewayListen, Certificates: n.certificates.Leaves()},
+	}
+	if n.certificates != nil {
+		reading.Gateway.URL = "https://" + n.GatewayListen
+	}
+	for _, f := range *n.loop.functions.Load() {
+		if !slices.Contains(functions, f.name) {
+			continue
+		}
+		spec, status, counters, ceiling := view.Functions[f.name].Spec, f.pool.Status(), f.front.Counters(), f.knownCeiling.Load()
+		r := rehearsal.FunctionReading{
+			Quota: spec.Quota, Calls: spec.Calls, Hosts: slices.Concat(spec.AllowHosts, spec.Databases),
+			Rights: status.Rights, Ready: status.Ready, Starting: status.Live - status.Ready, Queued: status.Queued,
+			Arriving: status.Copy == plan.Arriving, Full: ceiling != nil && status.Live >= *ceiling, Failure: status.LastFailure,
+			UsedCores: status.Usage.Cores, StartTime: status.StartTime, RunTime: f.pool.RunTime(),
+			Counters: rehearsal.Counters{
+				Entered: counters.Entered, Answered: counters.Answered, Dropped: counters.Refused + counters.Failed, Time: counters.RequestTime,
+			},
+		}
+		for _, instance := range f.pool.Instances() {
+			r.Replicas = r.Replicas || instance.Mode == event.ModeCold
+		}
+		reading.Functions[f.name] = r
+	}
+	return reading
+}
