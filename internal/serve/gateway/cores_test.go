@@ -119,6 +119,8 @@ func (in computingInstance) Invoke(ctx context.Context, dst, request []byte) ([]
 	in.workers <- struct{}{}
 	defer func() { <-in.workers }()
 	<-in.machine.compute(in.pid, in.work)
+	// Otherwise the next job would begin at the instant of a step, and get the millisecond before it by chance.
+	time.Sleep(time.Microsecond)
 	return in.sleepingInstance.Invoke(ctx, dst, request)
 }
 
@@ -158,6 +160,7 @@ func TestTwiceTheLoadThatTheCoresCanServeCostsFewAnswers(t *testing.T) {
 		p.offer(2*most, 6*time.Second, 0)
 		good := p.offer(2*most, 4*time.Second, 0)
 		_, _, started := p.take()
+		t.Logf("%.0f a second, and %d started", good, started)
 		if good < 0.85*most || started > 12 {
 			t.Errorf("%.0f a second were answered in time, of the %d that the cores can serve, and %d instances started", good, most, started)
 		}
