@@ -96,7 +96,7 @@ func (x *Exchange) grow(least, most int) bool {
 			larger = (*spare)[:0]
 		}
 	}
-	if !x.hold(max(least, cap(larger)) - cap(x.encoded)) {
+	if !x.reserve(max(least, cap(larger)) - cap(x.encoded)) {
 		x.hold(0)
 		return false
 	}

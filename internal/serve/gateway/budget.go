@@ -101,6 +101,14 @@ func (b *Budget) nearlyFull() bool { return b.held.Load() > b.limit.Load()/8*7 }
 // strained reports whether shedding is behind, and half of the overdraft is gone.
 func (b *Budget) strained() bool { return b.held.Load() > b.limit.Load()/8*9 }
 
+// staysStrained is strained, after shedding if need be.
+func (b *Budget) staysStrained() bool {
+	if b.strained() {
+		b.shed(b.maxConnections)
+	}
+	return b.strained()
+}
+
 // desperate reports whether three quarters of the overdraft are gone, so that small requests will soon be refused.
 func (b *Budget) desperate() bool { return b.held.Load() > b.limit.Load()/16*19 }
 
@@ -200,16 +208,18 @@ func (b *Budget) discard(bytes int64) {
 
 // open takes over a client's socket, for which it charges fixed bytes.
 func (b *Budget) open(socket stream, ready func(event int16) bool, fixed int64) *account {
-	return b.enter(&account{stream: socket, ready: ready, fixed: fixed, sockets: 1})
+	return b.enter(&account{stream: socket, ready: ready, fixed: fixed, sockets: 1}, 0)
 }
 
-func (b *Budget) enter(a *account) *account {
+// enter charges an account for its request's bytes before it waits for the lock. Otherwise
+// any number could wait there unseen, each admitted to a budget that still had room.
+func (b *Budget) enter(a *account, bytes int64) *account {
 	a.budget = b
 	b.connections.Add(a.sockets)
+	a.hold(bytes)
 	b.mu.Lock()
 	b.accounts[a] = struct{}{}
 	b.mu.Unlock()
-	a.hold(0)
 	return a
 }
 

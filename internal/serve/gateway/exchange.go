@@ -16,6 +16,8 @@ import (
 const (
 	// An exchange's buffers begin at newBuffer, and are not kept beyond keptBuffer.
 	newBuffer, keptBuffer = 4 << 10, 16 << 10
+	// leastExchangeBytes is what a new exchange holds.
+	leastExchangeBytes = requestBytes + 2*newBuffer
 )
 
 // A connection is what an exchange needs to know of the one that it is on.
@@ -87,8 +89,19 @@ func newExchange(c connection) *Exchange {
 
 // hold charges the connection for the exchange and that many bytes more, and
 // reports whether the request may go on.
-func (x *Exchange) hold(more int) bool {
-	return x.account.hold(int64(requestBytes + x.in.Size() + x.parsed + cap(x.encoded) + cap(x.response) + cap(x.out) + more))
+func (x *Exchange) hold(more int) bool { return x.account.hold(int64(x.bytes() + more)) }
+
+func (x *Exchange) bytes() int {
+	return requestBytes + x.in.Size() + x.parsed + cap(x.encoded) + cap(x.response) + cap(x.out)
+}
+
+// reserve is hold, for memory that has yet to be taken. A large request that cannot have it is
+// not charged for asking, or a crowd of them would use up the overdraft while they wait to be refused.
+func (x *Exchange) reserve(more int) bool {
+	if x.bytes()+more > smallRequest && x.account.budget.staysStrained() {
+		return false
+	}
+	return x.hold(more)
 }
 
 // refusal is the answer to a request that hold did not let go on.

@@ -23,13 +23,9 @@ const resetTime = 2 * time.Second
 
 // ServeHTTP makes an Exchange of a request, to which the stream is what a socket is to one in HTTP/1.
 func (h *h2Conn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c, budget := h.client, h.client.server.budget
-	if budget.strained() && budget.isHog(c.owner, 0) { // as a new connection of its would be
-		h.Close()
-	} else if h.serve(w, r) {
-		return
+	if !h.serve(w, r) {
+		panic(http.ErrAbortHandler)
 	}
-	panic(http.ErrAbortHandler)
 }
 
 func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
@@ -43,11 +39,16 @@ func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
 	defer h.requestEnded()
 
 	s := newH2Request(h, w, r)
-	s.ofHog = c.server.budget.nearlyFull() && c.server.budget.isHog(c.owner, 0)
+	budget := c.server.budget
+	// Nothing may wait between this look at the budget and the charge.
+	s.ofHog = budget.nearlyFull() && budget.isHog(c.owner, 0)
+	if s.ofHog && budget.strained() { // as a new connection of its would be
+		h.Close()
+		return false
+	}
 	own := c.connection
-	own.account = c.server.budget.enter(&account{stream: s, ready: h.mayBeReady, fixed: connectionBytes})
-	defer c.server.budget.close(own.account)
-	own.account.assign(c.owner)
+	own.account = budget.enter(&account{stream: s, ready: h.mayBeReady, fixed: connectionBytes, owner: c.owner}, leastExchangeBytes)
+	defer budget.close(own.account)
 	own.account.hadOwnAnswer = !first
 	own.conn, own.hangUp, own.h2 = own.account, &hangUp{}, s
 	own.hangUp.ctx, own.hangUp.cancel = context.WithCancel(r.Context())

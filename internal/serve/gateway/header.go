@@ -25,7 +25,7 @@ var errNoRoom = errors.New("the budget has no room")
 func (x *Exchange) awaitHeader() ([]byte, error) {
 	for seen := 0; ; {
 		if seen == x.in.Size() && x.in == x.short {
-			if !x.hold(smallRequest) { // with what the parser will make of it
+			if !x.reserve(smallRequest) { // with what the parser will make of it
 				return nil, errNoRoom
 			}
 			x.in = longReaders.Get().(*bufio.Reader)
