@@ -3,8 +3,8 @@ package faults_test
 import (
 	"flag"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +15,8 @@ import (
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/calendar"
+	"github.com/forktree/forktree/internal/plan/instances"
+	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
@@ -45,17 +47,53 @@ func awaitRevisions(t *testing.T, tr *trial.Trial, revisions ...*apiv1.Function)
 	})
 }
 
-// shareOf offers more load, and returns the percentage of it that a revision answered.
-func shareOf(tr *trial.Trial, revision *apiv1.Function) float64 {
-	sample := tr.Offer(checkout, 300)
-	sample.AwaitGood(900)
-	records, answered := sample.StopLossless(), 0
-	for _, r := range records {
-		if r.Snapshot == revision.Snapshot {
-			answered++
+// shareOf offers more load, and returns the percentage of it that a revision answered. ofOwed leaves out what
+// a node answered while it owed a canary no share. More is offered until that sample too has its full size.
+func shareOf(t *testing.T, tr *trial.Trial, revision *apiv1.Function, isCanary bool) (ofAll, ofOwed float64) {
+	t.Helper()
+	const size = 900
+	var all, counted, answered int
+	clustertest.Eventually(t, func() error {
+		sample := tr.Offer(checkout, 300)
+		sample.AwaitGood(size)
+		records := sample.StopLossless()
+		all += len(records)
+		for _, node := range tr.Nodes {
+			log, err := node.Client().Events(t.Context(), &apiv1.EventsRequest{})
+			must(t, err)
+			for _, r := range records {
+				if !strings.HasPrefix(r.Instance, node.Name+"-") {
+					continue
+				}
+				if r.Snapshot == revision.Snapshot {
+					answered++
+				} else if isCanary && !owesShare(log.Events, revision.Snapshot, sample.Start.Add(r.Done)) {
+					continue
+				}
+				counted++
+			}
+		}
+		if counted < size {
+			return fmt.Errorf("only %d answers came from nodes that ran revision %d", counted, revision.Revision)
+		}
+		return nil
+	})
+	return 100 * float64(answered) / float64(all), 100 * float64(answered) / float64(counted)
+}
+
+// owesShare reads from a node's events whether a canary was due its share there at that time. It is from its
+// first ready instance on, except between yielding to a queue, which any stall causes, and its next ready instance.
+func owesShare(events []*apiv1.Event, canary string, at time.Time) (owes bool) {
+	for _, e := range events {
+		switch {
+		case e.Snapshot != canary || e.Time.AsTime().After(at):
+		case e.Kind == string(event.InstanceReady):
+			owes = true
+		case e.Reason == instances.CanaryYielded:
+			owes = false
 		}
 	}
-	return 100 * float64(answered) / float64(len(records))
+	return owes
 }
 
 func TestReleaseSplitAndRollbackUnderLoadLoseNothing(t *testing.T) {
@@ -69,8 +107,9 @@ func TestReleaseSplitAndRollbackUnderLoadLoseNothing(t *testing.T) {
 	buyers.AwaitGood(300)
 	expect := func(step string, revision *apiv1.Function, percent, slack float64) {
 		t.Helper()
-		got := shareOf(tr, revision)
-		if t.Logf("%s: revision %d answered %.1f%%", step, revision.Revision, got); math.Abs(got-percent) > slack {
+		ofAll, ofOwed := shareOf(t, tr, revision, percent < 100)
+		t.Logf("%s: revision %d answered %.1f%%, and %.1f%% where it was owed a share", step, revision.Revision, ofAll, ofOwed)
+		if ofAll > percent+slack || ofOwed < percent-slack {
 			t.Errorf("%s: that should be %v%%", step, percent)
 		}
 	}

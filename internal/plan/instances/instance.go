@@ -23,6 +23,9 @@ const (
 // Why an instance is retired.
 const nodeStops, superseded = "the node is stopping", "another revision took its traffic"
 
+// CanaryYielded is why a small canary is retired on a node that has a queue and cannot grow.
+const CanaryYielded = "the node is full, and the main revision has a queue"
+
 // An Instance holds a right and room from before its process exists until after that is gone.
 type Instance struct {
 	Process      Process

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/pool"
 )
 
@@ -116,7 +117,11 @@ func (p *Pool) changeMix(want int) {
 	change := p.remixer.Next(now, mix, p.State(), want)
 	p.retireSome(-change.Outdated, superseded, func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
 	p.retireSome(-change.Main, p.room.WhyEnd(p.ready), isMain)
-	p.retireSome(-change.Canary, p.room.WhyEnd(p.ready), p.isCanary)
+	why := p.room.WhyEnd(p.ready)
+	if why == allot.NotNeeded && p.remixer.Yielded() {
+		why = CanaryYielded
+	}
+	p.retireSome(-change.Canary, why, p.isCanary)
 	if change.Main > 0 && p.source.OnDisk {
 		p.host.Load(p.source)
 		return

@@ -58,7 +58,7 @@ func (in *Instance) awaitsStreams() bool {
 
 // owesGrace says that a sound instance went for a release or a scale-in, and that the function is not down for want of its place.
 func (p *Pool) owesGrace(in *Instance) bool {
-	return p.RunsInFleet && (in.Retired == allot.NotNeeded || in.Retired == superseded)
+	return p.RunsInFleet && (in.Retired == allot.NotNeeded || in.Retired == superseded || in.Retired == CanaryYielded)
 }
 
 // hurryStreams cuts those of retired instances short, for as many as stand in the way of new ones.

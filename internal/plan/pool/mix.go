@@ -68,8 +68,10 @@ func (m Mix) Next(want int) (c Change) {
 	return c
 }
 
+func (m Mix) yields(want int) bool { return m.yielding && want*m.Percent < 100 && want >= m.Limit }
+
 func (m Mix) shares(want int) (main, canary int) {
-	if m.yielding && want*m.Percent < 100 && want >= m.Limit {
+	if m.yields(want) {
 		return want, 0
 	}
 	return divide(want, m.Percent, m.Limit)

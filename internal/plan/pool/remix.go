@@ -21,6 +21,7 @@ type Remixer struct {
 
 	yieldSince, yieldUntil time.Duration
 	changing               bool // the main revision has yet to get the canary's right
+	yielded                bool
 }
 
 // Next is m.Next, with two delays. An instance goes ahead of its successor only
@@ -34,6 +35,7 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 		r.yieldUntil = now + min(max(minYield, yieldFactor*(now-r.yieldSince)), maxYield)
 	}
 	m.yielding = now < r.yieldUntil
+	r.yielded = m.yields(want)
 	main, canary := m.shares(want)
 	r.changing = r.changing && m.Main.Open < main
 
@@ -54,3 +56,6 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 
 // Outgoing is how many ready instances are to be replaced.
 func (r *Remixer) Outgoing() int { return r.outgoing }
+
+// Yielded reports whether the last step left the canary no instance, for the sake of the main revision's queue.
+func (r *Remixer) Yielded() bool { return r.yielded }
