@@ -87,8 +87,11 @@ func TestRottenDiskCacheServesNoWrongAnswerAndIsMadeAgain(t *testing.T) {
 	tr.Scale(trial.Hold(checkout, 2, node))
 	buyers.AwaitGood(100)
 	buyers.Stop()
+	clustertest.Eventually(t, func() error {
+		if now, err := os.ReadFile(path); err != nil || slices.Equal(now, rotten) {
+			return fmt.Errorf("the rotten file was not replaced: %v", err)
+		}
+		return nil
+	})
 	awaitCached(t, tr, fn.Snapshot, node)
-	if now, err := os.ReadFile(path); err != nil || slices.Equal(now, rotten) {
-		t.Errorf("the rotten file was not replaced: %v", err)
-	}
 }

@@ -72,11 +72,11 @@ func TestCommandThatFillsEtcdSaysWhetherItTookEffect(t *testing.T) {
 
 func TestNodeJoinsACatalogOfAnySizeThatEtcdTook(t *testing.T) {
 	t.Parallel()
-	c, ctx := newCluster(t, 1, 0).start(), patient(t)
+	c := newCluster(t, 1, 0).start()
 	a := c.join("a")
 	const secrets = 52 // 69 MiB as they are encoded
 	for i := range secrets {
-		must(t, a.PutSecret(ctx, Command{}, fmt.Sprint("key", i), make([]byte, 1<<20)))
+		must(t, a.PutSecret(patient(t), Command{}, fmt.Sprint("key", i), make([]byte, 1<<20)))
 	}
 	if known := len(c.join("b").View().Secrets); known != secrets {
 		t.Errorf("it knows %d secrets of %d", known, secrets)
