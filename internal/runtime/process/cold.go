@@ -133,9 +133,9 @@ const refusalTime = 5 * time.Second
 func (r *processRuntime) launchTrialReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate) (*instance, launched, error) {
 	t.echoes = fn.Env[reseed.EchoSwitch] != "off"
 	for {
-		in, began := r.newInstance("warm-up", fn), time.Now()
+		in := r.newInstance("warm-up", fn)
 		l, err := in.launchReplica(ctx, t, jail.Files{})
-		if err == nil || !t.echoes || ctx.Err() != nil || time.Since(began) >= min(refusalTime, fn.WarmupTimeout) {
+		if !l.endedAtOnce || !t.echoes {
 			return in, l, err
 		}
 		t.echoes = false

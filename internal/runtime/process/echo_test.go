@@ -204,6 +204,15 @@ require('net').createServer((outer) => {
 			fn.Command = append([]string{"sh", "-c", `case $NODE_OPTIONS in *--require*) exit 1; esac; exec "$@"`, "sh"}, fn.Command...)
 			check(t, fn, artifact)
 		},
+		"refusing the agent, on a node that is slow to clear it away": func(t *testing.T) {
+			fn, artifact := inNode(t, portInNode)
+			fn.Command = append([]string{"sh", "-c", `case $NODE_OPTIONS in *--require*) echo no; exit 1; esac; exec "$@"`, "sh"}, fn.Command...)
+			r := process.New(process.Config{Output: func(_, _, _ string) { time.Sleep(6 * time.Second) }})
+			defer r.Close()
+			if _, _, err := tryPackage(t, r, fn, artifact); err != nil {
+				t.Error(err)
+			}
+		},
 		"switched off": func(t *testing.T) {
 			fn, artifact := inNode(t, portInNode)
 			fn.Env[reseed.EchoSwitch] = "off"

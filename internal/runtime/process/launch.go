@@ -122,6 +122,8 @@ func serverOrder(fn manifest.Function, c *container, env map[string]string) ward
 type launched struct {
 	pid  int           // of its first process, inside the cell
 	took time.Duration // from the order until then
+	// endedAtOnce comes with an error instead: the server ended by itself, within refusalTime of its start.
+	endedAtOnce bool
 }
 
 // launch starts the server in the instance's open cell, and waits until it is ready. That
@@ -133,13 +135,15 @@ func (in *instance) launch(ctx context.Context, order warden.Order) (launched, e
 	defer cancel()
 	began := time.Now()
 	pid, err := in.cell.Run(ctx, order)
+	started := time.Now()
 	if err == nil {
 		err = in.awaitFirstReady(ctx)
 	}
 	if err != nil {
-		return launched{}, in.postMortem("starting the server", err)
+		l := launched{endedAtOnce: ctx.Err() == nil && time.Since(started) < refusalTime}
+		return l, in.postMortem("starting the server", err)
 	}
-	return launched{pid, time.Since(began)}, nil
+	return launched{pid: pid, took: time.Since(began)}, nil
 }
 
 // awaitFirstReady dismisses the instance if ctx ends first.
