@@ -14,8 +14,8 @@ import (
 
 func TestRenewalBringsNewPricesToBothSidesOfASplitAndLosesNoRequest(t *testing.T) {
 	inBothRuntimes(t, func(s *shop) {
-		s.write(s.cloned("30s"))
-		s.says(s.run("deploy", s.dir), "renewed every 15s")
+		s.write(s.cloned("60s"))
+		s.says(s.run("deploy", s.dir), "renewed every 30s")
 		s.run("deploy", s.dir, "-e", "CODE=second", "--traffic", "30")
 		s.awaitQuote("first 5000")
 		defer s.buy()()
@@ -67,7 +67,9 @@ func TestRenewalDuringAnOutageTakesNoDataFromRunningClones(t *testing.T) {
 		s.write(s.cloned("20s") + "min: 1")
 		s.run("deploy", s.dir)
 		s.awaitQuote("first 5000")
-		s.prices.Close()
+		// A renewal may be under way, and sees only calls that are not accepted. So one that has been is still answered.
+		s.prices.Config.SetKeepAlivesEnabled(false)
+		s.must(s.prices.Listener.Close())
 		clustertest.Eventually(s, func() error { return s.failsWith([]string{"status"}, "failed during the warm-up") })
 		if got := s.quote(); got != "first 5000" {
 			s.Errorf("during the outage the quote is %q", got)
