@@ -112,7 +112,7 @@ func TestNoPriceIsStaleAndNoReceiptIsLost(t *testing.T) {
 			s := newShop(t, language)
 			stop := s.runNormally()
 			sale := s.startSale()
-			sale.await(100, 1)
+			sale.await(100)
 			sale.end()
 			stop()
 			sale.audit()
@@ -154,7 +154,7 @@ func sellWhileClonesComeAndGo(t *testing.T, s *shop) {
 	sale.garbageMB.Store(0)
 
 	scale(s, cluster, s.fn.Quota)
-	sale.await(100, 0)
+	sale.await(100)
 	scale(s, cluster, 1)
 	awaitInstances("the scale-in", func(all []*apiv1.Instance) bool { return len(all) < s.fn.Quota })
 
@@ -164,7 +164,7 @@ func sellWhileClonesComeAndGo(t *testing.T, s *shop) {
 		return !slices.ContainsFunc(all, func(in *apiv1.Instance) bool { return in.Snapshot != newer })
 	})
 
-	sale.await(50, 0)
+	sale.await(50)
 	busy := sale.send(t.Context(), "/quote", "").instance
 	drained := busy[:strings.LastIndexByte(busy, '-')]
 	if err := api.Drain(t.Context(), drained, time.Minute); err != nil {
@@ -173,7 +173,7 @@ func sellWhileClonesComeAndGo(t *testing.T, s *shop) {
 	awaitInstances("the drain", func(all []*apiv1.Instance) bool {
 		return !slices.ContainsFunc(all, func(in *apiv1.Instance) bool { return in.Node == drained })
 	})
-	sale.await(50, 0)
+	sale.await(50)
 
 	sale.end()
 	scale(s, cluster, 0)

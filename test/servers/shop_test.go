@@ -191,19 +191,19 @@ func (s *shop) startSale() *sale {
 	return sale
 }
 
-func (s *sale) counts() (orders, instances int) {
+func (s *sale) count() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.orders), len(s.instances)
+	return len(s.orders)
 }
 
-// await waits for so many more orders, and for answers from so many more instances.
-func (s *sale) await(orders, instances int) {
+// await waits for so many more orders.
+func (s *sale) await(orders int) {
 	s.t.Helper()
-	hadOrders, hadInstances := s.counts()
+	had := s.count()
 	clustertest.Eventually(s.t, func() error {
-		if o, i := s.counts(); !s.t.Failed() && (o < hadOrders+orders || i < hadInstances+instances) {
-			return fmt.Errorf("%d more orders, from %d more instances", o-hadOrders, i-hadInstances)
+		if more := s.count() - had; !s.t.Failed() && more < orders {
+			return fmt.Errorf("%d more orders", more)
 		}
 		return nil
 	})
