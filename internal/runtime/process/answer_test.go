@@ -3,6 +3,8 @@ package process_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -98,11 +100,14 @@ func TestServerTooBusyToVouchForAnAnswerIsKept(t *testing.T) {
 	s := warmUnruly(t, oneThread)
 	s.fn.Timeout = 3 * time.Second
 	in := s.clone(s.whole())
-	const stall = `request.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nhalf"); request.connection.shutdown(socket.SHUT_WR); time.sleep(5)`
+	const stall = `request.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nhalf"); request.connection.shutdown(socket.SHUT_WR)
+while not os.path.exists("/tmp/go-on"): time.sleep(0.01)`
 	if raw, err := in.Invoke(context.Background(), nil, python(stall)); !errors.Is(err, runtime.ErrBadResponse) {
 		t.Errorf("got %q, %v", raw, err)
 	}
-	time.Sleep(2 * time.Second)
+	if err := os.WriteFile(fmt.Sprintf("/proc/%d/root/tmp/go-on", in.PID()), nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := in.Invoke(context.Background(), nil, python(``)); err != nil {
 		t.Errorf("the next request got %v", err)
 	}

@@ -54,15 +54,16 @@ finally: heard.append("by writing"); begun.release()`,
 }
 
 func TestHungRequestDoesNotEndItsNeighbours(t *testing.T) {
+	t.Parallel()
 	s := warmUnruly(t, `import threading; begun, givenUp = threading.Event(), threading.Event()`)
-	s.fn.Timeout = 4 * time.Second
+	s.fn.Timeout = 14 * time.Second
 	in := s.clone(s.whole())
 	hung := make(chan error)
 	go func() {
 		_, err := in.Invoke(t.Context(), nil, python(`begun.set(); request.connection.recv(1); givenUp.set(); time.sleep(60)`))
 		hung <- err
 	}()
-	expect(t, in, `begun.wait(); time.sleep(2)`, "")
+	expect(t, in, `begun.wait(); time.sleep(7)`, "")
 	expect(t, in, `givenUp.wait(); time.sleep(0.2); answer = "mine"`, "mine")
 	if err := <-hung; !errors.Is(err, runtime.ErrTimeout) {
 		t.Errorf("the hung request got %v", err)

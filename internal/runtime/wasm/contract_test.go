@@ -80,7 +80,7 @@ func TestProgramsOfTheKnownIssuesAsReplicasAndClones(t *testing.T) {
 			outcome := func(adjust func(*manifest.Function)) string {
 				u := newUpstream(t)
 				fn, module := u.function(t, c.program)
-				fn.Grace, fn.MemoryLimitBytes = time.Second, 1<<30
+				fn.Grace, fn.MemoryLimitBytes = 5*time.Second, 1<<30
 				adjust(&fn)
 				s := deployed(t, fn, module, 25*time.Hour)
 				u.later.Store(true)

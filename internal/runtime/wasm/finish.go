@@ -47,7 +47,7 @@ func (in *instance) CutOff() string { return *cmp.Or(in.cutOff.Load(), new("")) 
 
 // finish has the instance end by itself. A guest that computes gets patience to take the order. The caller holds the turn.
 func (in *instance) finish(patience time.Duration, cause error) {
-	if in.send(time.Now().Add(reportTime), wire.Finish, nil) == nil {
+	if in.send(time.Now().Add(patience+in.reportTime), wire.Finish, nil) == nil {
 		in.ending = true
 		go in.awaitFinish(patience, cause)
 	}
@@ -66,7 +66,7 @@ func (in *instance) awaitFinish(patience time.Duration, cause error) {
 // nextReport waits for wire.Finishing or wire.Finished, and keeps what they say
 // of unfinished work.
 func (in *instance) nextReport(patience time.Duration) (finished bool, err error) {
-	_ = in.socket.SetDeadline(time.Now().Add(patience + reportTime)) // fails only when closed, and then so does Receive
+	_ = in.socket.SetDeadline(time.Now().Add(patience + in.reportTime)) // fails only when closed, and then so does Receive
 	kind, report, err := in.conn.Receive(in.fn.MaxMessageBytes())
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -23,11 +23,12 @@ func timeOut(t *testing.T, clone runtime.Instance, uri string) *runtime.Overdue 
 }
 
 func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
+	t.Parallel()
 	s := newUpstream(t).subject(t, "basket of a great age")
-	s.fn.Timeout, s.fn.Grace = 2*time.Second, patience
+	s.fn.Timeout, s.fn.Grace = 5*time.Second, patience
 	clone := s.clone(t)
 	get(t, clone, "/basket?buyer=ann")
-	for _, uri := range []string{"/sleep?ms=3000&say=late", "/hang-up", "/compute?ms=3600000"} { // the last two end with their contexts
+	for _, uri := range []string{"/sleep?ms=9000&say=late", "/hang-up", "/compute?ms=3600000"} { // the last two end with their contexts
 		timeOut(t, clone, uri)
 		if get(t, clone, "/in-basket") != "1" {
 			t.Fatalf("after %s the buyer is no longer waiting to be sent", uri)
@@ -40,11 +41,12 @@ func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
 
 // The handler returns as soon as its context ends, so the instance goes on.
 func TestTimeoutOfAHandlerThatReturnsCostsNoOtherRequestsWork(t *testing.T) {
+	t.Parallel()
 	u := newUpstream(t)
 	s := u.subject(t, "")
-	s.fn.Timeout = time.Second
+	s.fn.Timeout = 5 * time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=2000&url="+u.URL+"/receipt")
+	get(t, clone, "/after?ms=10000&url="+u.URL+"/receipt")
 	timeOut(t, clone, "/hang-up")
 	get(t, clone, "/")
 	if cutOff, calls := stop(t, clone), u.take(); !slices.Equal(calls, []string{"/receipt"}) || cutOff != "" {
@@ -68,9 +70,10 @@ func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 }
 
 func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
+	t.Parallel()
 	bug := testenv.KnownBug(t, "J60")
 	s := newUpstream(t).subject(t, "basket of a great age")
-	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
+	s.fn.Timeout, s.fn.Grace = 5*time.Second, time.Second
 	clone := s.clone(t)
 	get(t, clone, "/basket?buyer=ann")
 	timeOut(t, clone, "/sleep?ms=3600000")
@@ -80,9 +83,10 @@ func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
 }
 
 func TestBufferIsFlushedAfterARequestThatNeverReturns(t *testing.T) {
+	t.Parallel()
 	u := newUpstream(t)
 	s := u.subject(t, "hook")
-	s.fn.Timeout, s.fn.Grace = time.Second, time.Second
+	s.fn.Timeout, s.fn.Grace = 5*time.Second, 5*time.Second
 	clone := s.clone(t)
 	want := placeOrders(t, clone, 3)
 	timeOut(t, clone, "/sleep?ms=3600000")

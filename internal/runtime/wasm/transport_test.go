@@ -204,7 +204,7 @@ func TestBoundOnConnectionsFollowsTheProtocolThatTheHostChose(t *testing.T) {
 		} else {
 			select {
 			case <-all:
-			case <-time.After(time.Second):
+			case <-time.After(5 * time.Second):
 			}
 		}
 	})

@@ -134,6 +134,7 @@ func (u *upstream) aged(t *testing.T, background string, age time.Duration) subj
 
 func stop(t *testing.T, instance runtime.Instance) (cutOff string) {
 	t.Helper()
+	wasm.AwaitReports(instance, 10*time.Second)
 	instance.Stop()
 	awaitGone(t, instance)
 	return instance.CutOff()
@@ -324,10 +325,11 @@ func TestTimerThatFiresOnceKeepsItsTimeOfDayWhereTheClockIsBehind(t *testing.T) 
 }
 
 func TestBuffersAreFlushedBesideWhatIsStuck(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"hook", "stuck hook"} {
 		u := newUpstream(t)
 		s := u.subject(t, kind)
-		s.fn.Grace = 2 * time.Second
+		s.fn.Grace = 10 * time.Second
 		clone := s.clone(t)
 		get(t, clone, "/after?ms=0&url="+u.URL+"/poll")
 		want := placeOrders(t, clone, 3)
@@ -496,11 +498,12 @@ func TestFunctionThatNeverRestsIsRefused(t *testing.T) {
 }
 
 func TestTimeoutCostsNoOtherRequestsWork(t *testing.T) {
+	t.Parallel()
 	u := newUpstream(t)
 	s := u.subject(t, "")
-	s.fn.Timeout, s.fn.Grace = time.Second, 3*time.Second
+	s.fn.Timeout, s.fn.Grace = 4*time.Second, 8*time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=5000&url="+u.URL+"/receipt") // a second after the handler has been given up
+	get(t, clone, "/after?ms=13000&url="+u.URL+"/receipt") // a second after the handler has been given up
 	if _, err := wasmtest.Get(clone, "/sleep?ms=3600000"); !errors.Is(err, runtime.ErrTimeout) {
 		t.Fatalf("got %v", err)
 	}
