@@ -129,6 +129,9 @@ func (s *Server) recordStrangers() func(*http.Request, caller, error) {
 // auditedText names the only fields whose text is recorded. Bytes never are.
 var auditedText = []protoreflect.Name{"name", "id", "mode", "nodes", "role", "functions", "secrets", "hosts", "calls"}
 
+// unaudited names the fields that the client fills in for itself.
+var unaudited = []protoreflect.Name{"order", "within", "started"}
+
 // detailsOf words a request's numbers, switches, times and names.
 func detailsOf(request any) string {
 	message, ok := request.(proto.Message)
@@ -138,7 +141,7 @@ func detailsOf(request any) string {
 	var words []string
 	m, fields := message.ProtoReflect(), message.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
-		if field := fields.Get(i); m.Has(field) {
+		if field := fields.Get(i); m.Has(field) && !slices.Contains(unaudited, field.Name()) {
 			words = append(words, detailOf(field, m.Get(field)))
 		}
 	}

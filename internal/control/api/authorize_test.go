@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -115,5 +116,18 @@ func TestAuditLogKeepsItsBoundInEtcd(t *testing.T) {
 	}
 	if !slices.Equal(kept[:2], entries[:2]) || kept[len(kept)-1] != entries[len(entries)-1] {
 		t.Errorf("the log runs from %v to %v", kept[:2], kept[len(kept)-1])
+	}
+}
+
+func TestOthersEventsDoNotCrowdOutALimitedTokensOwn(t *testing.T) {
+	store, events := catalogtest.Start(t, catalog.Member{Name: "here", Site: "s"})[0], &event.Log{}
+	for _, function := range []string{"mine", "theirs", "theirs"} {
+		events.Add(event.Event{Kind: event.Placed, Function: function})
+	}
+	s := NewServer(Config{Name: "here", Catalog: store.Catalog, Events: events})
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{Grant: mineOnly})
+	tail, err := s.Tail(ctx, &apiv1.TailRequest{Filter: &apiv1.TailFilter{Events: true}, Last: 1})
+	if err != nil || len(tail.Events) != 1 || tail.Events[0].Function != "mine" || tail.Missed != 0 {
+		t.Errorf("got %v, %v", tail, err)
 	}
 }

@@ -36,7 +36,11 @@ func (s *Server) Tail(ctx context.Context, request *apiv1.TailRequest) (*apiv1.T
 		members = []catalog.Member{member}
 	}
 	last := min(max(int(request.Last), 0), maxTail)
-	each := int32(min(last, max(leastTailOfNode, maxTail/len(members))))
+	each, who := int32(max(leastTailOfNode, maxTail/len(members))), callerOf(ctx)
+	sifted := who.Limited() && filter.Function == "" // others' events must not take the places of its own
+	if !sifted {
+		each = min(each, int32(last))
+	}
 	parts, unreachable := askEach(ctx, members, func(ctx context.Context, node string) (*apiv1.NodeTailResponse, error) {
 		return s.follower(node).NodeTail(ctx, &apiv1.NodeTailRequest{Filter: filter, Last: each, Cursor: request.Cursors[node]})
 	})
@@ -47,6 +51,10 @@ func (s *Server) Tail(ctx context.Context, request *apiv1.TailRequest) (*apiv1.T
 		tail.Lines, tail.Events = append(tail.Lines, part.Lines...), append(tail.Events, part.Events...)
 		tail.Cursors[part.Node] = part.Cursor
 		tail.Missed += part.Missed
+	}
+	if sifted {
+		own := newFilter(who.Grant, view)
+		tail.Events = slices.DeleteFunc(tail.Events, func(e *apiv1.Event) bool { return !own.apply(e.ProtoReflect()) })
 	}
 	tail.Lines, tail.Events = newest(tail.Lines, last, &tail.Missed), newest(tail.Events, last, &tail.Missed)
 	return tail, nil
