@@ -153,8 +153,8 @@ func revokeTokenCommand() *cobra.Command {
 			return err
 		}
 		for _, node := range revoked.Unreachable {
-			cmd.PrintErrf("warning: %s has not confirmed that (%s); it refuses the token within seconds, unless most nodes are cut off with it\n",
-				node.Node, node.Error)
+			cmd.PrintErrf("warning: %s has not confirmed that (%s); it refuses the token within seconds, "+
+				"unless most nodes are cut off with it\n", node.Node, node.Error)
 		}
 		return printResult(cmd, *asJSON, revoked, "Revoked %s.", args[0])
 	}

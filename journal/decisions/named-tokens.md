@@ -10,8 +10,10 @@ None of this is on a request's or a fork's path, so the options were judged by w
 ## The token
 
 A client trusts a node by a pin of the control port's key, which is the second half of the API token. A named token has the same
-form: 20 random bytes and that pin. So it works alone from any machine, also with the commands of 0.2, and nothing in it comes
-from the join token but a hash of a public key.
+form: 20 secret bytes and that pin. So it works alone from any machine, also with the commands of 0.2, and yields no key.
+
+At first the node drew those bytes. A command that was sent again after a stall then had taken effect, but its token was lost. They
+now come by HKDF from the cluster's API token and a random seed in the request, which is stored nowhere.
 
 | Option | Why not |
 |---|---|

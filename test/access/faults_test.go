@@ -2,6 +2,7 @@ package access
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -97,13 +98,13 @@ func TestNamedTokensWithoutEtcd(t *testing.T) {
 
 	// Most nodes vouch for the token. The entry of its change outlives its node, and a restart of the others.
 	must(t, voter.Kill())
-	if status, answer := oncall.at(lost).call("FleetService.Scale", `{"function":"checkout","instances":1,"within":"1s"}`); status != 200 {
-		t.Fatalf("a scale-out without etcd: %d %s", status, answer)
-	}
-	clustertest.Eventually(t, func() error {
+	clustertest.Eventually(t, func() error { // a stall may fail one request, or the offer of its entry
+		status, answer := oncall.at(lost).call("FleetService.Scale", `{"function":"checkout","instances":1,"within":"1s"}`)
+		if status != http.StatusOK {
+			return fmt.Errorf("a scale-out without etcd: %d %s", status, answer)
+		}
 		saved, err := os.ReadFile(filepath.Join(last.Dir(), "audit.json"))
 		if !strings.Contains(string(saved), `"action":"scale"`) {
-			oncall.at(lost).call("FleetService.Scale", `{"function":"checkout","instances":1,"within":"1s"}`) // the offer met a stall
 			return fmt.Errorf("%s has saved %q: %v", last.Name, saved, err)
 		}
 		return nil
@@ -122,6 +123,16 @@ func TestNamedTokensWithoutEtcd(t *testing.T) {
 	clustertest.Restart(t, voter, cluster.Nodes[2], last)
 	oncall.at(last).awaitSuccess("tree", fn.Name)
 	awaitEntries(t, cluster, "(cluster) deploy checkout done", "oncall scale checkout")
+}
+
+func TestCommandThatIsSentAgainGetsTheSameToken(t *testing.T) {
+	t.Parallel()
+	root := owner(t, clustertest.Start(t, local.Config{Sites: []int{1}}))
+	const request = `{"name":"ci","grant":{"role":"viewer"},"seed":"c2VlZA==","command":{"id":"once"}}`
+	_, first := root.call("AccessService.CreateToken", request)
+	if _, second := root.call("AccessService.CreateToken", request); !strings.Contains(first, "ftapi-") || second != first {
+		t.Errorf("got %s, and then %s", first, second)
+	}
 }
 
 func TestRestoredCatalogRevivesNoRevokedToken(t *testing.T) {

@@ -43,7 +43,9 @@ func (s *Server) KeepAuditLog(ctx context.Context) { s.audit.Run(ctx) }
 func (s *Server) newEntry(r *http.Request, who caller, rule rule) audit.Entry {
 	now := s.config.Clock.Now().UTC()
 	from, _, _ := net.SplitHostPort(r.RemoteAddr) // which net/http has written
-	return audit.Entry{ID: audit.NewID(now), Pool: audit.Changes, Time: now, Token: who.name, From: from, Node: s.config.Name, Action: rule.change}
+	return audit.Entry{
+		ID: audit.NewID(now), Pool: audit.Changes, Time: now, Token: who.name, From: from, Node: s.config.Name, Action: rule.change,
+	}
 }
 
 // record adds an entry, and returns a function that waits for it to be safe.
@@ -107,7 +109,8 @@ func (c *call) end(answer any, err error) {
 // recordStrangers returns what the guard tells of requests with no valid token. Any use of one that
 // was valid once is recorded. Others' reads are not, and their changes cannot crowd the former out.
 func (s *Server) recordStrangers() func(*http.Request, caller, error) {
-	unknown, known := rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst), rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst)
+	unknown := rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst)
+	known := rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst)
 	return func(r *http.Request, who caller, why error) {
 		asked, _ := ruleFor(r.Method+" "+r.URL.Path, r)
 		limiter := known
@@ -184,7 +187,8 @@ func detailOf(field protoreflect.FieldDescriptor, value protoreflect.Value) stri
 // Audit implements AccessService.
 func (s *Server) Audit(ctx context.Context, request *apiv1.AuditRequest) (*apiv1.AuditResponse, error) {
 	// The nodes are asked first, since entries move from them to etcd.
-	waiting, unreachable := askEach(ctx, s.config.Catalog.View().Members, func(_ context.Context, node string) (entries []audit.Entry, _ error) {
+	members := s.config.Catalog.View().Members
+	waiting, unreachable := askEach(ctx, members, func(_ context.Context, node string) (entries []audit.Entry, _ error) {
 		if node == s.config.Name {
 			return s.audit.Waiting(), nil
 		}

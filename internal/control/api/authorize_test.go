@@ -34,9 +34,10 @@ func TestRouteWithoutARuleIsServedToNobody(t *testing.T) {
 
 func TestLimitedTokenCannotChangeWhatItSharesWithOthers(t *testing.T) {
 	limits := func(limits map[string]int) manifest.Server { return manifest.Server{ConnectionLimits: limits} }
+	theirs := limits(map[string]int{"had:1": 50, "db:1": 50, "a.b": 50})
 	view := catalog.ViewOf(map[string]catalog.Function{
 		"mine":   {Spec: manifest.Function{Secrets: []string{"own", "shared"}, Priority: 3, Server: limits(map[string]int{"had:1": 5})}},
-		"theirs": {Spec: manifest.Function{Secrets: []string{"shared"}, Server: limits(map[string]int{"had:1": 50, "db:1": 50, "a.b": 50})}},
+		"theirs": {Spec: manifest.Function{Secrets: []string{"shared"}, Server: theirs}},
 	})
 	deploy := func(host string, limit int) any {
 		return &apiv1.DeployRequest{ManifestJson: fmt.Appendf(nil, `{"name":"mine","connection_limits":{%q:%d}}`, host, limit)}

@@ -21,7 +21,8 @@ func admits(handler http.Handler, query string, header http.Header) bool {
 func TestDashboardCookieCanOnlyLook(t *testing.T) {
 	g := newGuard("secret")
 	response := httptest.NewRecorder()
-	g.viewers(welcome).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?ticket="+g.tickets.issue(g.session(clusterCaller), time.Now()), nil))
+	ticket := g.tickets.issue(g.session(clusterCaller), time.Now())
+	g.viewers(welcome).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?ticket="+ticket, nil))
 	cookie := response.Result().Cookies()[0]
 	if strings.Contains(cookie.String(), "secret") || cookie.Path != dashboardPath || !cookie.HttpOnly {
 		t.Errorf("cookie = %v", cookie)

@@ -74,8 +74,8 @@ func (k *catalogKeyring) confirm(ctx context.Context) error {
 			return ctx.Err()
 		case result := <-answer:
 			if result.Err != nil {
-				return errorf(connect.CodeUnavailable, "%s reaches neither etcd nor most nodes, so it cannot tell whether the token has been "+
-					"revoked; ask another node, or use the cluster's own API token", k.config.Name)
+				return errorf(connect.CodeUnavailable, "%s reaches neither etcd nor most nodes, so it cannot tell "+
+					"whether the token has been revoked; ask another node, or use the cluster's own API token", k.config.Name)
 			}
 		}
 	}

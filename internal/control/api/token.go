@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,7 +20,9 @@ import (
 
 // CreateToken implements AccessService.
 func (s *Server) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequest) (*apiv1.CreateTokenResponse, error) {
-	kept := access.Token{Name: request.Name, Grant: request.Grant.Native(), Created: s.config.Clock.Now().UTC(), CreatedBy: callerOf(ctx).name}
+	kept := access.Token{
+		Name: request.Name, Grant: request.Grant.Native(), Created: s.config.Clock.Now().UTC(), CreatedBy: callerOf(ctx).name,
+	}
 	if err := cmp.Or(access.CheckName(kept.Name), kept.Validate()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -28,7 +32,9 @@ func (s *Server) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequ
 		}
 		kept.Expires = kept.Created.Add(request.Expires.AsDuration())
 	}
-	token, err := identity.NewNamedToken(s.config.Token)
+	// Every copy of the request makes the same token, and nothing that is stored tells which.
+	seed := fmt.Sprintf("%q %q %q", request.Name, request.Command.GetId(), cmp.Or(string(request.Seed), rand.Text()))
+	token, err := identity.NamedToken(s.config.Token, seed)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +48,7 @@ func (s *Server) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequ
 		if err := s.config.Catalog.PutToken(ctx, cmd, kept, valid); err != nil {
 			return err
 		}
-		if s.config.Catalog.View().Tokens[kept.Name].Hash != kept.Hash { // another copy of the command came first
+		if s.config.Catalog.View().Tokens[kept.Name].Hash != kept.Hash { // a copy with no seed came first
 			return errors.New("the token was created, but the answer that held it was lost; revoke it, and create it again")
 		}
 		return nil

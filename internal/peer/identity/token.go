@@ -74,14 +74,12 @@ func derive(joinToken, purpose string, n int) []byte {
 	return key
 }
 
-// NewNamedToken returns a random token for the cluster that apiToken belongs to. It has that token's
-// form and pin, so its holder recognises the nodes by it, but nothing else that comes from the join token.
-func NewNamedToken(apiToken string) (string, error) {
+// NamedToken returns a further token for the cluster that apiToken belongs to, from a random seed. It has that
+// token's form and pin, so its holder recognises the nodes by it, and says nothing of that token's secret.
+func NamedToken(apiToken, seed string) (string, error) {
 	pin, err := pinOfAPIToken(apiToken)
 	if err != nil {
 		return "", err
 	}
-	secret := make([]byte, secretBytes)
-	rand.Read(secret)
-	return apiPrefix + tokenEncoding.EncodeToString(append(secret, pin...)), nil
+	return apiPrefix + tokenEncoding.EncodeToString(append(derive(apiToken, "named token "+seed, secretBytes), pin...)), nil
 }

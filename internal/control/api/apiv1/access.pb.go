@@ -194,8 +194,10 @@ type CreateTokenRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Grant *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Never, if absent.
-	Expires       *durationpb.Duration `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
-	Command       *Command             `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
+	Expires *durationpb.Duration `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	// Random, and the same in every copy of the command, so that each is answered with the same token. It may be left out.
+	Seed          []byte   `protobuf:"bytes,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (x *CreateTokenRequest) GetGrant() *Grant {
 func (x *CreateTokenRequest) GetExpires() *durationpb.Duration {
 	if x != nil {
 		return x.Expires
+	}
+	return nil
+}
+
+func (x *CreateTokenRequest) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
 	}
 	return nil
 }
@@ -775,11 +784,12 @@ const file_forktree_v1_access_proto_rawDesc = "" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12\x1d\n" +
 	"\n" +
 	"created_by\x18\x05 \x01(\tR\tcreatedBy\x124\n" +
-	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\xb7\x01\n" +
+	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"\xd0\x01\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05grant\x18\x02 \x01(\v2\x12.forktree.v1.GrantR\x05grant\x123\n" +
-	"\aexpires\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\aexpires\x12.\n" +
+	"\aexpires\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\aexpires\x12\x17\n" +
+	"\x04seed\x18\x04 \x01(\fB\x03\x80\x01\x01R\x04seed\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"l\n" +
 	"\x13CreateTokenResponse\x12\x19\n" +
 	"\x05token\x18\x01 \x01(\tB\x03\x80\x01\x01R\x05token\x12:\n" +

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +12,7 @@ import (
 // CreateToken returns once every node that answers accepts the token.
 func (c *Client) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequest) (*apiv1.CreateTokenResponse, error) {
 	request = proto.CloneOf(request)
+	request.Seed = []byte(rand.Text())
 	return change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.CreateTokenResponse, error) {
 		request.Command = cmd
 		return n.CreateToken(ctx, request)

@@ -92,7 +92,8 @@ func watched[T any](ctx context.Context, node *Node, patience time.Duration, cal
 }
 
 func refusesToken(err error) bool {
-	return connect.IsWireError(err) && (connect.CodeOf(err) == connect.CodeUnauthenticated || connect.CodeOf(err) == connect.CodeUnavailable)
+	code := connect.CodeOf(err)
+	return connect.IsWireError(err) && (code == connect.CodeUnauthenticated || code == connect.CodeUnavailable)
 }
 
 // anyNode makes a call that is safe to repeat, moving on when a node is lost.
