@@ -27,6 +27,15 @@ func (p *Pool) Unclaim(in *Instance, r Request) bool {
 	return at >= 0
 }
 
+// DoWithout is for an instance whose only lane a direct request has kept for long. SetWorkers undoes it.
+// Requests that had nothing else to wait for here are routed again.
+func (p *Pool) DoWithout(in *Instance) {
+	p.SetWorkers(in, WorkersTaken)
+	if p.blocked == p.ready {
+		p.SendBack()
+	}
+}
+
 // InService reports whether the instance takes requests.
 func (in *Instance) InService() bool { return in.Ready && !in.held }
 

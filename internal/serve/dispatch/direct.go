@@ -22,9 +22,35 @@ type claimant chan bool
 
 func (c claimant) Grant(in *instances.Instance) {
 	if in != nil {
-		instanceOf(in).slow = true
+		instanceOf(in).beginDirect()
 	}
 	c <- in != nil
+}
+
+// directPatience is how long a direct request may keep clients' requests waiting, before the pool does without its instance.
+const directPatience = 25 * time.Millisecond
+
+// beginDirect needs mu. The sizer knows nothing of a direct request, and would go on expecting an instance's only lane to come free.
+func (in *instance) beginDirect() {
+	in.slow = true
+	if in.Lanes > 1 {
+		return
+	}
+	var watch *time.Timer
+	watch = time.AfterFunc(directPatience, func() {
+		p := in.pool
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		switch {
+		case in.directWatch != watch:
+		case p.rules.Waiting() == 0:
+			watch.Reset(directPatience)
+		default:
+			p.rules.DoWithout(&in.Instance)
+			p.node.Changed(p.function)
+		}
+	})
+	in.directWatch = watch
 }
 
 // claim waits for a lane of one instance. The caller must release it.
@@ -65,6 +91,10 @@ func (p *Pool) endDirect(in *instance, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.judge(in, err)
+	if in.directWatch != nil {
+		in.directWatch = nil
+		p.heardFrom(in)
+	}
 	p.releaseWhenOver(in, err)
 }
 

@@ -65,6 +65,8 @@ type instance struct {
 	metrics *ownMetrics // nil if it has none
 	aside   chan error  // nil unless it is for one direct request, which hears here how its start went
 
+	directWatch *time.Timer // set while a direct request has its only lane
+
 	limits    streamLimits
 	streams   openStreams
 	retiredAt time.Time
