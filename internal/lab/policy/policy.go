@@ -63,7 +63,8 @@ func All() []Policy {
 // Configure sets what the policy asks of a function's manifest.
 func (p Policy) Configure(fn *manifest.Function) {
 	if p.Replicas {
-		fn.Clone, fn.KeepsReplica = manifest.Cloning{Mode: manifest.CloneOff}, false
+		// A function that is only called keeps one, since its start can outlast the timeout of a caller's sample.
+		fn.Clone, fn.KeepsReplica = manifest.Cloning{Mode: manifest.CloneOff}, fn.Private
 	}
 }
 
