@@ -124,12 +124,6 @@ type Caller interface {
 	HeldBytes() int64
 }
 
-// A Lightener is an Instance that can leave the cores to others when they are full.
-type Lightener interface {
-	// Lighten makes it weigh so many times less with the scheduler. 1 undoes that.
-	Lighten(times int)
-}
-
 // A Grower is an Instance that knows how near its memory has brought it to Retiring.
 type Grower interface {
 	// Grown is 1 at that point.

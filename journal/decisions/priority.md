@@ -74,8 +74,9 @@ Two real nodes on three quiet cores of a Xeon, Node.js replicas. A report of 50 
 | and its starts not yielding | 9, 5 |
 | No report, one run | 0 |
 
-What is left is lost in the ramp, while replicas start on full cores. The checkout also overshoots, to 10 instances where 2 would do. The simulator has no weights,
-and no real `shop-16` was run with and without them. They did not save its checkout on a starved machine.
+What is left is lost in the ramp, while replicas start on full cores. The checkout also overshoots, to 10 instances where 2 would do.
+
+**The weights were removed.** By themselves they gained nothing beyond the noise here, and in [`shop-16`](../measurements/shop-on-one-machine.md) they multiplied the loss by 3.5 or more without saving the checkout.
 
 ## Links
 

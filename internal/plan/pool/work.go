@@ -36,20 +36,12 @@ type Usage struct {
 type Allowance struct {
 	Cores     float64
 	Instances int // further ones would add no answers
-	// Yields is how many higher priorities have the node's full cores first, up to MostYield.
-	Yields int `cbor:",omitempty"`
 	// Outranks says that lower priorities use a core, which a start may take.
 	Outranks bool `cbor:",omitempty"`
 }
 
 // StartsYield says that the site's instances have requests, and that a start would take its core from them.
 func (a Allowance) StartsYield() bool { return a.Cores > 0 && !a.Outranks }
-
-// MostYield is as many steps as the scheduler's weights have room for.
-const MostYield = 2
-
-// Lightness is how many times less than usual an instance is to weigh with the scheduler.
-func (a Allowance) Lightness() int { return [...]int{1, 16, 64}[max(0, min(a.Yields, MostYield))] }
 
 type work struct {
 	threads float64 // the cores that each instance uses, and 1 at least

@@ -3,14 +3,13 @@ package site
 import (
 	"slices"
 
-	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 // Cores and links are not allotted, since they change hands in a moment. A lower priority
 // may use all of them, and stands back while a higher one needs them.
 
-// rankCores sets, for surveys in order of priority, the cores that each can take from lower ones, and how far each yields to higher ones.
+// rankCores sets, for surveys in order of priority, the cores that each can take from lower ones.
 func (p *step) rankCores(surveys []*survey) {
 	var levels [][]*survey
 	for i, s := range surveys {
@@ -25,32 +24,16 @@ func (p *step) rankCores(surveys []*survey) {
 	if len(levels) < 2 {
 		return
 	}
-	used, below := make([][]float64, len(levels)), make([]float64, len(p.Nodes))
-	for i, equals := range slices.Backward(levels) {
-		used[i] = p.coresUsed(equals)
+	below := make([]float64, len(p.Nodes))
+	for _, equals := range slices.Backward(levels) {
+		used := p.coresUsed(equals)
 		for _, s := range equals {
 			for _, n := range s.members {
 				n.lowerCores = below[n.index]
 			}
 		}
 		for node := range below {
-			below[node] += used[i][node]
-		}
-	}
-	for _, n := range p.Nodes {
-		if n.Heat.Cores > 0 && n.Heat.IdleCPU < tuning.CrowdedCores {
-			p.fullUntil[n.Name] = n.HeatAt + tuning.YieldLasts
-		}
-	}
-	above := make([]int, len(p.Nodes))
-	for i, equals := range levels {
-		for _, s := range equals {
-			for _, n := range s.members {
-				n.yields = min(above[n.index], pool.MostYield) * btoi(p.Now < p.fullUntil[n.Name])
-			}
-		}
-		for node := range above {
-			above[node] += btoi(used[i][node] > 0)
+			below[node] += used[node]
 		}
 	}
 }

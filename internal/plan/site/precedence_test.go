@@ -32,14 +32,8 @@ func planShared(priority int, nodes ...*Node) map[string]plan.Order {
 	return orders
 }
 
-func TestLowerPriorityYieldsOnlyFullCores(t *testing.T) {
-	equal, higher, idle := planShared(0, shared("a", 0)), planShared(1, shared("a", 0)), planShared(1, shared("a", 1))
-	yields := func(orders map[string]plan.Order) [2]int {
-		return [2]int{orders["f"].Allowance.Yields, orders["report"].Allowance.Yields}
-	}
-	if yields(equal) != [2]int{} || yields(higher) != [2]int{0, 1} || yields(idle) != [2]int{} {
-		t.Errorf("they yield %v as equals, %v on full cores and %v beside an idle one", yields(equal), yields(higher), yields(idle))
-	}
+func TestHigherPriorityGrowsIntoCoresThatALowerHasFilled(t *testing.T) {
+	equal, higher := planShared(0, shared("a", 0)), planShared(1, shared("a", 0))
 	if got, asEqual := higher["f"].Instances, equal["f"].Instances; got <= asEqual || asEqual <= 1 {
 		t.Errorf("on cores that a report has filled, a higher priority is to run %d and an equal %d", got, asEqual)
 	}

@@ -26,9 +26,8 @@ type Planner struct {
 	states    map[string]*function
 	weights   map[string]standby.Weight
 	weighAt   time.Duration
-	fullUntil map[string]time.Duration // by node, how long its cores count as full
-	standbyAt time.Duration            // when standby copies may next be ordered
-	surgedAt  time.Duration            // when any function's demand last surged
+	standbyAt time.Duration // when standby copies may next be ordered
+	surgedAt  time.Duration // when any function's demand last surged
 	steppedAt time.Duration
 	stopping  bool // standby copies, at the last step
 }
@@ -37,7 +36,6 @@ type Planner struct {
 // on with those until it hears from the lead.
 func New(policy plan.Policy, random *rand.Rand, inherited []plan.Order) *Planner {
 	p := &Planner{policy: policy, random: random, states: map[string]*function{}, surgedAt: math.MinInt64 / 2}
-	p.fullUntil = map[string]time.Duration{}
 	for _, last := range inherited {
 		p.state(last.Function).plan = plan.SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites, Further: last.Routes.Further}
 	}

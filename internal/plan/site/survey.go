@@ -115,7 +115,6 @@ type surveyed struct {
 
 	lowerCores  float64 // that lower priorities use of its machine
 	equalsCores float64 // that the busiest function of its priority uses there
-	yields      int     // see pool.Allowance
 
 	cores        float64 // that the function can have there; 0 if unknown
 	runnable     float64 // instances that its room and those cores allow

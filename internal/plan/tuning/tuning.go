@@ -121,8 +121,6 @@ const (
 	ClaimPatience = 250 * time.Millisecond
 	// InflowPatience is how long the lead must have expected other sites' load, before room is taken for it.
 	InflowPatience = 300 * time.Millisecond
-	// Below an idle share of CrowdedCores, threads begin to wait for one. Lower priorities then yield, for YieldLasts.
-	CrowdedCores, YieldLasts = 0.3, 2 * time.Second
 	// FairCores is how near a function may grow to an even share of full cores with its busiest equal. At 1 they would outbid each other.
 	FairCores = 0.85
 	// SlowEnd is how long an instance must take to end for a ramp to be mostly over by then.

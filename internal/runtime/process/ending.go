@@ -80,7 +80,6 @@ func (in *instance) CutOff() string {
 
 func (in *instance) Retiring() <-chan struct{} { return in.retiring }
 func (in *instance) Grown() float64            { return math.Float64frombits(in.grown.Load()) }
-func (in *instance) Lighten(times int)         { in.cell.Lighten(times) }
 func (in *instance) Kill()                     { in.cell.Kill(errKilled) }
 func (in *instance) Gone() <-chan struct{}     { return in.gone }
 

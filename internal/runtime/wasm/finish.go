@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
-	"github.com/forktree/forktree/internal/sys/cores"
 )
 
 // A guest with a scheduler is asked to finish its work before its instance ends. It keeps to its grace by itself.
@@ -40,8 +39,6 @@ func (in *instance) stop(cause error) {
 		}()
 	})
 }
-
-func (in *instance) Lighten(times int) { cores.Lighten(in.pid, times) }
 
 func (in *instance) CutOff() string { return *cmp.Or(in.cutOff.Load(), new("")) }
 

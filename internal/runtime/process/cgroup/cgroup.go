@@ -210,16 +210,15 @@ const yieldedPart = 10
 
 // Yield lets all others have the processors first, until end is called or the time is up.
 func (g *Group) Yield(atMost time.Duration) (end func()) {
-	g.Lighten(yieldedPart)
-	timer := time.AfterFunc(atMost, func() { g.Lighten(1) })
+	g.weigh(yieldedPart)
+	timer := time.AfterFunc(atMost, func() { g.weigh(1) })
 	return func() {
 		timer.Stop()
-		g.Lighten(1)
+		g.weigh(1)
 	}
 }
 
-// Lighten makes the group weigh so many times less than a new one.
-func (g *Group) Lighten(part uint64) {
+func (g *Group) weigh(part uint64) {
 	if g == nil {
 		return
 	}

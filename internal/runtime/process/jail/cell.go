@@ -261,8 +261,5 @@ func (c *Cell) Path(inside string) string { return c.proc("root" + inside) }
 
 func (c *Cell) proc(name string) string { return fmt.Sprintf("/proc/%d/%s", c.cmd.Process.Pid, name) }
 
-// Lighten is cgroup.Group.Lighten.
-func (c *Cell) Lighten(times int) { c.group.Lighten(uint64(times)) }
-
 // Yield is cgroup.Group.Yield.
 func (c *Cell) Yield(atMost time.Duration) (end func()) { return c.group.Yield(atMost) }
