@@ -69,7 +69,7 @@ allocations more, and with 64 callers took 17 µs where it took 13.
 - The kernel's receive buffers are outside the budget. Its send buffers hold 64 KiB of unsent answer each.
 - A long header that is refused is not counted as demand, as its function is not known yet.
 
-## A failure that is not explained
+## One failure
 
 `TestStalledClientsCostANodeLittleMemoryAndNoBuyer` failed once at b0d6f8c, beside other packages' tests. Among 15,000 clients that stop in a header of many fields, 7 of 4,197 slow buyers were lost, where under 0.1% may be.
-The five that were logged got 429 after their invited body was late. No buyer was lost in one more run of that code, or in two of 3c3b19f, one of them on two cores. The cause is not known, and the test is unchanged.
+The five that were logged got 429 after their invited body was late. No buyer was lost in one more run of that code, or in two of 3c3b19f, one of them on two cores. The likely cause is in [its own page](../bugs/bug-waiting-requests-took-the-overdraft.md). The test is unchanged.

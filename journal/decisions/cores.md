@@ -82,4 +82,4 @@ In all four the whole quota ran, so the limit on instances was not what lost.
 ## A rare miss on modelled cores
 
 `TestTwiceTheLoadThatTheCoresCanServeCostsFewAnswers` failed once with replicas, under the race detector on a loaded machine: 253 good answers a second, where it wants 255.
-507 further runs did not reproduce it, so the cause is unknown. The test is unchanged.
+507 further runs did not reproduce it. The cause was [a tie in the modelled machine](../bugs/bug-tests-that-a-tie-or-a-stall-failed.md).
