@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/telemetry/history"
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.
@@ -36,8 +37,10 @@ func (n *node) serve(stop context.Context) error {
 	fencing, stopFencing := context.WithCancel(ctx)
 	defer stopFencing()
 	go n.fenceDeadNodes(fencing)
+	var past history.Log
+	go n.recordHistory(ctx, &past)
 	control := api.NewServer(api.Config{
-		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events,
+		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events, History: &past,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain, Calls: n.calls,
 		Direct:     directPort{n, publisher},
 		Rehearsals: api.Rehearsals{Passes: n.passes(), Read: n.readForRehearsal},

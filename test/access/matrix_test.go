@@ -80,6 +80,7 @@ var expected = map[string]expectation{
 	"GET /":                              {"viewer", true, ""},
 	"GET /dashboard/":                    {"viewer", true, ""},
 	"GET /dashboard/status?function=FN":  {"viewer", true, ""},
+	"GET /dashboard/history?function=FN": {"viewer", true, ""},
 	"GET /dashboard/story?function=FN":   {"viewer", true, ""},
 	"GET /metrics":                       {"viewer", false, ""},
 	"GET /metrics/instances":             {"viewer", false, ""},

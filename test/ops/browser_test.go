@@ -109,7 +109,7 @@ func (b browser) screenshot(name string) {
 			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}},
 		})
 		must(b.t, err)
-		evaluate[bool](b, "drawLoad(), drawTree(), true")
+		evaluate[bool](b, "drawLoad(), drawPast(), drawTree(), true")
 		picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
 		must(b.t, err)
 		must(b.t, os.WriteFile(filepath.Join(*screenshots, name+"-"+scheme+".png"), picture, 0o644))

@@ -104,6 +104,7 @@ func TestDashboardShowsEightHundredNodes(t *testing.T) {
 	var polls atomic.Int64
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
+	mux.HandleFunc("/dashboard/history", serveDrawnHistory)
 	mux.HandleFunc("/dashboard/status", func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(drawnOnSale(int(polls.Add(1))))
 	})
@@ -144,10 +145,12 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 	node.Image = &api.ImageGlance{Percent: 100, Source: markup}
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
+	mux.HandleFunc("/dashboard/history", serveDrawnHistory)
 	mux.HandleFunc("/dashboard/status", func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(api.Overview{
 			PeriodMillis: 250, Functions: []string{markup}, Function: api.OverviewFunction{Name: markup, Snapshot: markup},
 			Nodes: []api.OverviewNode{node}, ScaleOuts: []api.ScaleOutGlance{{Site: markup, Outcome: "failed", Reason: markup}},
+			Windows: drawnWindows(markup),
 		})
 	})
 	mux.HandleFunc("/dashboard/story", func(w http.ResponseWriter, _ *http.Request) {
@@ -161,7 +164,7 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 	b := openBrowser(t, server.URL, server.URL+"/")
 	b.await("tree.forks.size === 1")
 	b.clickFork(markup)
-	for _, id := range []string{"function", "sites", "scale-outs", "why-title", "why-now", "why-story"} {
+	for _, id := range []string{"function", "sites", "scale-outs", "schedule", "why-title", "why-now", "why-story"} {
 		b.awaitText(id, markup)
 	}
 	b.await(`!document.querySelector("img")`)
@@ -171,8 +174,8 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 func drawnOnSale(step int) api.Overview {
 	const sites, perSite, lastStep = 40, 20, 28
 	o := api.Overview{PeriodMillis: 250, Functions: []string{checkout}, Function: api.OverviewFunction{
-		Name: checkout, Revision: 7, Snapshot: "5d1c7be09a42", MemoryBytes: 600 << 20, Quota: 4000,
-	}}
+		Name: checkout, Revision: 7, Snapshot: "5d1c7be09a42", MemoryBytes: 600 << 20, Quota: 4000, Min: 160, Priority: 10, DeadlineMillis: 250,
+	}, Windows: drawnWindows("big-tour")}
 	var offered, answered float64
 	for s := range step {
 		rate := 40_000 + 860_000*min(1, max(0, float64(s-6)/12))

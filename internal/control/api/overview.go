@@ -6,11 +6,14 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/plan/readiness"
 	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/telemetry/history"
 )
 
 // An Overview is one function in the whole fleet, for the dashboard. A viewer
@@ -22,16 +25,26 @@ type Overview struct {
 	Function     OverviewFunction `json:"function"`
 	Readiness    *apiv1.Readiness `json:"readiness,omitempty"`
 	Nodes        []OverviewNode   `json:"nodes"`
-	ScaleOuts    []ScaleOutGlance `json:"scale_outs"` // newest first
+	ScaleOuts    []ScaleOutGlance `json:"scale_outs"`        // newest first
+	Windows      []OverviewWindow `json:"windows,omitempty"` // the next to open first
+}
+
+// An OverviewWindow is a scheduled sale that is not over, or has ended within the history.
+type OverviewWindow struct {
+	calendar.Window
+	Phase calendar.Phase `json:"phase"`
 }
 
 // An OverviewFunction is zero if nothing is deployed.
 type OverviewFunction struct {
-	Name        string `json:"name"`
-	Revision    int64  `json:"revision"`
-	Snapshot    string `json:"snapshot"`
-	MemoryBytes int64  `json:"memory_bytes"`
-	Quota       int    `json:"quota"`
+	Name           string `json:"name"`
+	Revision       int64  `json:"revision"`
+	Snapshot       string `json:"snapshot"`
+	MemoryBytes    int64  `json:"memory_bytes"`
+	Quota          int    `json:"quota"`
+	Min            int    `json:"min"`
+	Priority       int    `json:"priority"`
+	DeadlineMillis int64  `json:"deadline_ms"`
 }
 
 // An OverviewNode is a member, with what it said if it answered.
@@ -43,7 +56,7 @@ type OverviewNode struct {
 	FunctionGlance
 }
 
-const scaleOutsShown = 6
+const scaleOutsShown, windowsShown = 6, 24
 
 func (s *Server) overview(r *http.Request) Overview {
 	view := s.config.Catalog.View()
@@ -71,7 +84,11 @@ func (s *Server) overview(r *http.Request) Overview {
 		o.Nodes = append(o.Nodes, node)
 	}
 	if fn, ok := view.Functions[name]; ok {
-		o.Function = OverviewFunction{name, fn.Main, fn.Snapshot.ID().String(), fn.Snapshot.MemoryBytes, fn.Spec.Quota}
+		o.Function = OverviewFunction{
+			Name: name, Revision: fn.Main, Snapshot: fn.Snapshot.ID().String(), MemoryBytes: fn.Snapshot.MemoryBytes,
+			Quota: fn.Spec.Quota, Min: fn.Spec.Min, Priority: fn.Spec.Priority, DeadlineMillis: fn.Spec.Deadline.Milliseconds(),
+		}
+		o.Windows = overviewWindows(fn.Windows, s.config.Clock.Now())
 		o.Readiness = estimateReadiness(view, fn, answers, swept.catalogDown)
 	}
 	// A planner that took a scale-out over knows its end; the one before does not.
@@ -83,6 +100,15 @@ func (s *Server) overview(r *http.Request) Overview {
 	slices.SortFunc(o.ScaleOuts, func(a, b ScaleOutGlance) int { return b.Began.Compare(a.Began) })
 	o.ScaleOuts = o.ScaleOuts[:min(len(o.ScaleOuts), scaleOutsShown)]
 	return o
+}
+
+func overviewWindows(windows []calendar.Window, now time.Time) (list []OverviewWindow) {
+	for _, w := range windows {
+		if len(list) < windowsShown && now.Sub(w.End) < history.Length*history.Period {
+			list = append(list, OverviewWindow{w, w.Phase(now)})
+		}
+	}
+	return list
 }
 
 func requestedScaleOuts(view *catalog.View, function string) (list []ScaleOutGlance) {

@@ -25,6 +25,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/telemetry/history"
 )
 
 const (
@@ -45,6 +46,7 @@ type Config struct {
 	Clock      *wallclock.Clock
 	Depot      *depot.Depot
 	Events     *event.Log
+	History    *history.Log
 	Output     *output.Log
 	Sealer     identity.Sealer
 	Publisher  *publish.Publisher
@@ -147,6 +149,7 @@ func (s *Server) dashboardRoutes() *router {
 		dashboard.Handle("GET "+dashboardPath+"{$}", page)
 		dashboard.Handle("GET "+dashboardPath+"status", answerJSON(s.overview))
 		dashboard.Handle("GET "+dashboardPath+"story", answerJSON(s.story))
+		dashboard.Handle("GET "+dashboardPath+"history", answerJSON(s.fleetHistory))
 	}
 	return dashboard
 }
@@ -164,6 +167,8 @@ func (s *Server) Peer() http.Handler {
 	mux.Handle("GET "+auditPath, answerJSON(func(*http.Request) []audit.Entry { return s.audit.Waiting() }))
 	mux.HandleFunc("POST "+auditPath, s.adoptEntries)
 	mux.HandleFunc("POST "+directPeerPath, s.directForPeer)
+	mux.Handle("GET "+nodeHistoryPath, answerJSON(s.nodeHistory))
+	mux.Handle("GET "+siteHistoryPath, answerJSON(s.siteHistory))
 	mux.Handle("GET "+glancePath, answerJSON(func(r *http.Request) *Glance { return s.glance(r.FormValue("function")) }))
 	mux.Handle("GET "+siteGlancesPath, answerJSON(func(r *http.Request) []*Glance { return s.siteGlances(r.FormValue("function")) }))
 	return mux

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync"
 	"time"
 
@@ -59,6 +58,8 @@ type sweep struct {
 type sweeps struct {
 	site  cached[[]*Glance]
 	fleet cached[sweep]
+
+	wholeHistory, recentHistory histories
 }
 
 // functionsWatched bounds the functions whose sweeps are cached.
@@ -120,11 +121,13 @@ func (s *Server) fleetSweep(function string) sweep {
 		})
 		for site, members := range membersBySite(view) {
 			group.Go(func() {
-				glances := s.askRelay(site, members, function)
+				glances := askRelay(s, site, members, siteGlancesPath+about(function), func() []*Glance { return s.siteGlances(function) })
 				mu.Lock()
 				defer mu.Unlock()
 				for _, g := range glances {
-					result.glances[g.Name] = g
+					if g != nil {
+						result.glances[g.Name] = g
+					}
 				}
 			})
 		}
@@ -133,20 +136,21 @@ func (s *Server) fleetSweep(function string) sweep {
 	})
 }
 
-// askRelay gives up within about relayPatience. The next sweep carries on down the list.
-func (s *Server) askRelay(site string, members []catalog.Member, function string) (glances []*Glance) {
+// askRelay gives up within about relayPatience. The next sweep carries on down the list. This node is its own site's relay.
+func askRelay[T any](s *Server, site string, members []catalog.Member, path string, own func() T) (none T) {
 	if site == s.config.Site {
-		return s.siteGlances(function)
+		return own()
 	}
 	first, _ := s.sweeper.relays.LoadOrStore(site, len(members)/2) // neither the planner nor a lead
 	began := time.Now()
 	for at := first.(int); at < first.(int)+relayTries && time.Since(began) < glancePatience; at++ {
-		if s.config.Peers.getJSON(members[at%len(members)].Name, siteGlancesPath+about(function), relayPatience, &glances) == nil {
-			return slices.DeleteFunc(glances, func(g *Glance) bool { return g == nil })
+		var answer T
+		if s.config.Peers.getJSON(members[at%len(members)].Name, path, relayPatience, &answer) == nil {
+			return answer
 		}
 		s.sweeper.relays.Store(site, (at+1)%len(members))
 	}
-	return nil
+	return none
 }
 
 // answerJSON serves whatever a function makes of the request.

@@ -39,6 +39,25 @@ function prepare(canvas) {
   return { pen, width, height, colour: { ...colour, standby: colour.quiet } };
 }
 
+// chartOn is prepare with the axes of a chart that ends now, and reaches at least up to most.
+function chartOn(canvas, most, label, since) {
+  const { pen, width, height, colour } = prepare(canvas);
+  const step = 10 ** Math.floor(Math.log10(most)) / 5;
+  const top = Math.ceil(most / step) * step;
+  const ticks = [0, top / 2, top];
+  const [left, floor] = [14 + Math.max(...ticks.map((tick) => pen.measureText(label(tick)).width)), height - 16];
+  const y = (value) => floor - (value / top) * (floor - 6);
+  Object.assign(pen, { fillStyle: colour.quiet, strokeStyle: colour.line, textAlign: "right", lineJoin: "round" });
+  for (const tick of ticks) {
+    pen.fillText(label(tick), left - 6, y(tick) + 4);
+    pen.strokeRect(left, Math.round(y(tick)) + 0.5, width, 0);
+  }
+  pen.fillText("now", width, height - 2);
+  pen.textAlign = "left";
+  pen.fillText(since, left, height - 2);
+  return { pen, width, colour, left, top, y };
+}
+
 function describe(node) {
   if (node.down) return ["does not answer"];
   const modes = MODES.filter((mode) => node.instances?.[mode]).map((mode) => `${node.instances[mode]} ${mode}`);
@@ -54,10 +73,15 @@ function describe(node) {
 }
 
 function showTip(event, name) {
-  const [tip, node] = [byId("tip"), shown.nodes.get(name)];
-  tip.hidden = !node;
-  if (!node) return;
-  tip.textContent = [name, ...describe(node)].join("\n");
+  const node = shown.nodes.get(name);
+  placeTip(event, node && [name, ...describe(node)]);
+}
+
+function placeTip(event, lines) {
+  const tip = byId("tip");
+  tip.hidden = !lines;
+  if (!lines) return;
+  tip.textContent = lines.join("\n");
   tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
   tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
 }

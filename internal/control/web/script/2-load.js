@@ -23,24 +23,12 @@ function recordLoad(nodes) {
 }
 
 function drawLoad() {
-  const { pen, width, height, colour } = prepare(byId("traffic"));
   const { points } = load;
   const most = Math.max(10, ...points.map((p) => Math.max(p.offered, p.answered)));
-  const step = 10 ** Math.floor(Math.log10(most)) / 5;
-  const top = Math.ceil(most / step) * step;
-  const [left, floor, now] = [14 + pen.measureText(whole(top)).width, height - 16, points.at(-1)?.at];
+  const now = points.at(-1)?.at;
   const span = Math.max(15, now - points[0]?.at || 0);
+  const { pen, width, colour, left, y } = chartOn(byId("traffic"), most, whole, `${whole(span)} s ago`);
   const x = (p) => width - ((now - p.at) / span) * (width - left);
-  const y = (rate) => floor - (rate / top) * (floor - 6);
-
-  Object.assign(pen, { fillStyle: colour.quiet, strokeStyle: colour.line, textAlign: "right", lineJoin: "round" });
-  for (const rate of [0, top / 2, top]) {
-    pen.fillText(whole(rate), left - 6, y(rate) + 4);
-    pen.strokeRect(left, Math.round(y(rate)) + 0.5, width, 0);
-  }
-  pen.fillText("now", width, height - 2);
-  pen.textAlign = "left";
-  pen.fillText(`${whole(span)} s ago`, left, height - 2);
 
   const along = (list, rateOf) => list.forEach((p) => pen.lineTo(x(p), y(rateOf(p))));
   const band = (fillStyle, globalAlpha, upper, lower) => {
@@ -64,7 +52,8 @@ function figure(value, label, total, parts) {
     segment.style.width = `${(100 * part) / (total || 1)}%`;
     return segment;
   });
-  return html("div", "panel", html("b", "", whole(value)), html("span", "quiet", label), html("div", "bar", ...segments));
+  const text = typeof value === "number" ? whole(value) : value;
+  return html("div", "panel", html("b", "", text), html("span", "quiet", label), html("div", "bar", ...segments));
 }
 
 function drawReadiness({ readiness }) {
@@ -86,6 +75,7 @@ function drawFigures({ nodes, function: fn }) {
   const [orphaned, rescued, lost] = ["orphaned", "rescued", "image-lost"].map((state) => count((n) => n.orphan === state));
   byId("figures").replaceChildren(
     figure(answered, `answered a second, of ${whole(offered)}`, Math.max(offered, answered), { answered, lost: Math.max(0, offered - answered) }),
+    ...pastFigures(),
     figure(sum(nodes, instancesOf), `instances, of a quota of ${whole(fn.quota)}`, fn.quota, byMode),
     figure(holders, `of ${whole(nodes.length)} nodes have the image${filling ? `; ${whole(filling)} filling standby` : ""}`, nodes.length, { full: holders - arriving, starting: arriving }),
     figure(used, `of ${whole(slots)} link slots${exhausted ? `; ${plural(exhausted, "node")} full` : " in use"}`, slots, { lazy: used }),

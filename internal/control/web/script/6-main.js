@@ -15,21 +15,43 @@ function drawHeader({ nodes, functions, function: fn, catalog_down: catalogDown 
     select.replaceChildren(...(functions ?? []).map((name) => html("option", "", name)));
     select.value = fn.name;
   }
-  byId("snapshot").textContent = fn.name && `revision ${fn.revision} · snapshot ${fn.snapshot.slice(0, 12)} · ${whole(fn.memory_bytes / 2 ** 20)} MB`;
+  byId("snapshot").textContent = fn.name && [
+    `revision ${fn.revision}`, `snapshot ${fn.snapshot.slice(0, 12)}`, `${whole(fn.memory_bytes / 2 ** 20)} MB`,
+    `min ${whole(fn.min)}`, `priority ${whole(fn.priority)}`,
+  ].join(" · ");
   const [down, draining] = [nodes.filter((n) => n.down).length, nodes.filter((n) => n.draining).length];
   showHealth([down > 0 && `${down} of ${plural(nodes.length, "node")} down`, catalogDown && "etcd does not answer"].filter(Boolean),
     `${plural(nodes.length, "node")} up${draining ? `, ${draining} draining` : ""}`);
 }
 
 function show(overview) {
-  if (overview.function.name !== shown.overview?.function.name) {
+  const another = overview.function.name !== shown.overview?.function.name;
+  if (another) {
+    forgetPast();
     Object.assign(load, { nodes: new Map(), points: [] });
     [tree.forks, shown.chosen] = [new Map(), null];
   }
   shown.overview = overview;
   shown.nodes = new Map(overview.nodes.map((node) => [node.name, node]));
   recordLoad(overview.nodes);
-  for (const draw of [drawHeader, drawReadiness, drawFigures, drawSites, drawScaleOuts, drawChosen, drawLoad, layOutTree]) draw(overview);
+  for (const draw of [drawHeader, drawReadiness, drawFigures, drawSites, drawScaleOuts, drawSchedule, drawChosen]) draw(overview);
+  drawCanvases();
+  if (another) askPast();
+}
+
+function drawCanvases() {
+  if (shown.overview) [drawLoad, drawPast, layOutTree].forEach((draw) => draw(shown.overview));
+}
+
+// Once a minute it asks for everything, which fills in what a hidden tab or a silent node has missed.
+async function askPast() {
+  const [name, now] = [shown.overview?.function.name, Date.now()];
+  if (!name || document.hidden) return;
+  const recent = Math.abs(now - past.wholeAt) < 60000;
+  const answer = await ask("history", { function: name, recent }).catch(() => null); // poll reports a node that is away
+  if (!answer || name !== shown.overview.function.name) return;
+  if (!recent) past.wholeAt = now;
+  recordPast(answer);
 }
 
 // A hidden tab asks nothing, and the fleet then gathers nothing.
@@ -53,5 +75,7 @@ byId("sites").onpointermove = (event) => showTip(event, event.target.dataset.nod
 byId("tree").onpointerleave = byId("sites").onpointerleave = showTip;
 byId("why-close").onclick = () => choose(null);
 onkeydown = ({ key }) => key === "Escape" && shown.chosen && choose(null);
-onresize = () => shown.overview && [drawLoad, layOutTree].forEach((draw) => draw(shown.overview));
+for (const id of ["past", "latency"]) Object.assign(byId(id), { onpointermove: showStep, onpointerleave: showTip });
+onresize = drawCanvases;
+setInterval(askPast, (STEP_SECONDS * 1000) / 2);
 poll();
