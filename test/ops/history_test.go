@@ -49,6 +49,7 @@ func TestDashboardShowsWhatHappenedBeforeItWasOpened(t *testing.T) {
 	b.await(fmt.Sprintf("sum([...past.steps.values()], (step) => step.answered) === %d", answered))
 	b.await(fmt.Sprintf("sum([...past.steps.values()], (step) => step.refused + step.failed) === %d", lost))
 	b.await(fmt.Sprintf("sum([...past.steps.values()], (step) => sum(step.latencies.slice(7), Number)) >= %d", answered)) // 64 ms or more
+	b.await(`byId("lost")`)
 	b.awaitText("lost", "lost in 15 min (")
 	b.awaitText("schedule", "big-tour waiting3 instances")
 }
@@ -70,6 +71,7 @@ func TestDashboardWorksOutLossesAndLatenciesAndFitsAPhone(t *testing.T) {
 	t.Cleanup(server.Close)
 
 	b := openBrowser(t, server.URL, server.URL+"/")
+	b.await(`byId("lost")`)
 	b.awaitText("lost", "250lost in 15 min (25%); 7 got 5xx")
 	b.awaitText("figures", "96 msp99")
 	b.awaitText("past-note", "2 nodes not counted")
