@@ -153,6 +153,7 @@ type Order struct {
 	// Keep is the node's part of the ready instances that make up the floor, or nil
 	// if the planner cannot tell. The node acts on Agent.Keep, which follows it.
 	Keep      *int `cbor:",omitempty"`
+	Stay      int  `cbor:",omitempty"` // the node's part of Outlook.Stay
 	Fetch     *Fetch
 	Follow    *Fetch         `cbor:",omitempty"` // other peers and sources for an image that is on its way
 	Unhurried bool           `cbor:",omitempty"` // that image should leave the cores to requests
@@ -193,6 +194,8 @@ type Outlook struct {
 	// they heard of that hold. They may have died before it was asked for.
 	Unconfirmed int `cbor:",omitempty"`
 	Outgoing    int `cbor:",omitempty"` // those of FleetReady that are being replaced
+	// Stay are those of this site's that should not end ahead of their successors, until others have been replaced.
+	Stay int `cbor:",omitempty"`
 	// Lasting are those of FleetReady that may stay, and Starting the instances that are on their way.
 	Lasting, Starting int `cbor:",omitempty"`
 	FleetRoom         int // of the nodes that the lead can reach

@@ -131,6 +131,7 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	}
 	c.divideFloor(hold)
 	c.planKeeps(hold)
+	c.planStays()
 	c.divideStaged()
 	c.planCapacity()
 	c.planAttainable()

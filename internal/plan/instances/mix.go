@@ -101,6 +101,7 @@ func (p *Pool) changeMix(want int) {
 	if p.split() && now >= p.canaryAt {
 		mix.Percent = p.turns.Percent
 	}
+	mix.Stay, mix.StartTime = p.Stay, p.Sizer.StartTime()
 	mix.StreamGrace = p.streamGrace()
 	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
 	for _, in := range p.all {

@@ -62,6 +62,7 @@ type Pool struct {
 	Ceiling     *int // limits the instances beyond what room does; nil is no limit
 	Startable   int  // as in route.Table
 	RunsInFleet bool // some node has a ready instance
+	Stay        bool // as in pool.Mix
 
 	source   *Source
 	canary   *Source // the second revision of a split, if it has a share and is whole here

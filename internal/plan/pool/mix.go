@@ -23,6 +23,10 @@ type Mix struct {
 	Cold         bool // the successors are replicas
 	CostlyForks  bool // they are clones that take much of a core to start and to come up to speed
 
+	// Stay says that the fleet needs an outdated instance here, while those on other nodes are replaced.
+	Stay      bool
+	StartTime time.Duration // of a successor
+
 	// StreamGrace is the time that the streams of ready instances are owed, or 0 if there are none.
 	StreamGrace time.Duration
 

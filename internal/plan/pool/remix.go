@@ -7,6 +7,8 @@ const (
 	notice = 300 * time.Millisecond
 	// coldNotice is also long enough for a spare right to come from another site, so that a replica can start beside its predecessor.
 	coldNotice = 3 * time.Second
+	// stayPatience, and the time of two starts, is how long a node's last replica waits for other nodes to replace theirs.
+	stayPatience = 12 * time.Second
 
 	// A canary that yields its right does so for yieldFactor times what the change
 	// took, within these bounds, so that changing over wastes little of that right.
@@ -50,6 +52,9 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 		wait = coldNotice
 	}
 	wait = max(wait, m.StreamGrace) // they get it while their instance still serves, since its successor cannot start meanwhile
+	if m.Cold && m.Stay && m.Outdated == 1 && m.Main.Open+m.Canary.Open == 0 {
+		wait += stayPatience + 2*m.StartTime
+	}
 	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+wait
 	return m.Next(want)
 }

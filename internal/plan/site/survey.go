@@ -243,8 +243,10 @@ func (s *survey) decide(orders [][]plan.Order) {
 	s.assignKeeps()
 	s.moveRights()
 	s.trackScaleOut()
-	common := s.routes()
+	common, toStay := s.routes(), s.plan.Outlook.Stay
 	for _, n := range s.members {
+		stay := min(toStay, n.Outgoing)
+		toStay -= stay
 		routes := common
 		if n.Lost {
 			wider := *common
@@ -253,7 +255,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 		orders[n.index] = append(orders[n.index], plan.Order{
 			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
 			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(), Allotment: n.allotment,
-			Unhurried: s.unhurried(n),
+			Unhurried: s.unhurried(n), Stay: stay,
 		})
 	}
 }

@@ -160,6 +160,13 @@ func (p *Pool) SetTarget(instances int) {
 	p.rules.Reconcile()
 }
 
+// SetStay sets pool.Mix.Stay. It takes effect with the next SetTarget.
+func (p *Pool) SetStay(stay bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rules.Stay = stay
+}
+
 // SetKeep says how many ready instances must stay, whatever the target. It takes
 // effect with the next SetTarget or SetSource.
 func (p *Pool) SetKeep(instances int) {
