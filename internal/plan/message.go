@@ -153,7 +153,7 @@ type Order struct {
 	// Keep is the node's part of the ready instances that make up the floor, or nil
 	// if the planner cannot tell. The node acts on Agent.Keep, which follows it.
 	Keep      *int `cbor:",omitempty"`
-	Stay      int  `cbor:",omitempty"` // the node's part of Outlook.Stay
+	Stay      bool `cbor:",omitempty"` // the node is one of Outlook.Stay
 	Fetch     *Fetch
 	Follow    *Fetch         `cbor:",omitempty"` // other peers and sources for an image that is on its way
 	Unhurried bool           `cbor:",omitempty"` // that image should leave the cores to requests
@@ -194,7 +194,7 @@ type Outlook struct {
 	// they heard of that hold. They may have died before it was asked for.
 	Unconfirmed int `cbor:",omitempty"`
 	Outgoing    int `cbor:",omitempty"` // those of FleetReady that are being replaced
-	// Stay are those of this site's that should not end ahead of their successors, until others have been replaced.
+	// Stay is how many of this site's SiteSummary.Lone nodes should keep their instance until others have replaced theirs.
 	Stay int `cbor:",omitempty"`
 	// Lasting are those of FleetReady that may stay, and Starting the instances that are on their way.
 	Lasting, Starting int `cbor:",omitempty"`
@@ -259,6 +259,9 @@ type SiteSummary struct {
 	Sustained bool         // requests have kept coming for a good while
 	// Now, and before images began to move; 0 if unknown.
 	Service, CalmService time.Duration
+
+	// Replacing are its nodes with outgoing instances, and Lone those of them that have only one ready.
+	Replacing, Lone int `cbor:",omitempty"`
 
 	// Lookahead is how far ahead of demand its copies must start.
 	Lookahead time.Duration `cbor:",omitempty"`

@@ -6,13 +6,14 @@ func (c *census) planStays() {
 	if c.outlook.Outgoing == 0 {
 		return
 	}
-	live := 0
+	live, serving := 0, 0
 	for _, s := range c.counted {
 		live += s.Live
+		serving += s.Ready + s.Elsewhere - s.Replacing // a node ends one at a time
 	}
-	missing := max(0, live/2-(c.outlook.FleetReady-c.outlook.Outgoing))
+	missing := max(0, live/2-serving)
 	for _, s := range c.counted {
-		s.plan.Outlook.Stay = min(missing, s.Outgoing)
+		s.plan.Outlook.Stay = min(missing, s.Lone)
 		missing -= s.plan.Outlook.Stay
 	}
 }

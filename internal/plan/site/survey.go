@@ -245,8 +245,8 @@ func (s *survey) decide(orders [][]plan.Order) {
 	s.trackScaleOut()
 	common, toStay := s.routes(), s.plan.Outlook.Stay
 	for _, n := range s.members {
-		stay := min(toStay, n.Outgoing)
-		toStay -= stay
+		stay := toStay > 0 && n.lone()
+		toStay -= btoi(stay)
 		routes := common
 		if n.Lost {
 			wider := *common
@@ -259,6 +259,8 @@ func (s *survey) decide(orders [][]plan.Order) {
 		})
 	}
 }
+
+func (n *surveyed) lone() bool { return n.Outgoing > 0 && n.Ready == 1 }
 
 func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
@@ -288,6 +290,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Outgoing += min(ready, n.Outgoing)
+		sum.Replacing, sum.Lone = sum.Replacing+btoi(n.Outgoing > 0), sum.Lone+btoi(n.lone())
 		sum.Checking = sum.Checking || n.Checking
 		if sum.Refusal == "" && n.Refusal != "" {
 			sum.Refusal = n.Name + ": " + n.Refusal
