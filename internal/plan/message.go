@@ -260,7 +260,7 @@ type SiteSummary struct {
 	// Now, and before images began to move; 0 if unknown.
 	Service, CalmService time.Duration
 
-	// Replacing are its nodes with outgoing instances, and Lone those of them that have only one ready.
+	// Replacing are its nodes that may be about to end an outgoing instance, and Lone those of them that have no other.
 	Replacing, Lone int `cbor:",omitempty"`
 
 	// Lookahead is how far ahead of demand its copies must start.

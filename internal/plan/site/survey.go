@@ -260,7 +260,10 @@ func (s *survey) decide(orders [][]plan.Order) {
 	}
 }
 
-func (n *surveyed) lone() bool { return n.Outgoing > 0 && n.Ready == 1 }
+// replacing is false while a successor starts, since the node ends no further instance until that is ready.
+func (n *surveyed) replacing() bool { return n.Outgoing > 0 && n.Live == n.Ready }
+
+func (n *surveyed) lone() bool { return n.replacing() && n.Ready == 1 }
 
 func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
@@ -290,7 +293,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Outgoing += min(ready, n.Outgoing)
-		sum.Replacing, sum.Lone = sum.Replacing+btoi(n.Outgoing > 0), sum.Lone+btoi(n.lone())
+		sum.Replacing, sum.Lone = sum.Replacing+btoi(n.replacing()), sum.Lone+btoi(n.lone())
 		sum.Checking = sum.Checking || n.Checking
 		if sum.Refusal == "" && n.Refusal != "" {
 			sum.Refusal = n.Name + ": " + n.Refusal
