@@ -34,3 +34,14 @@ second to the node whose server hung in its scrape.
 
 With 1,600 requests a second to Node.js clones, 40 scrapes in 5 s cost none of 8,000. A function's only instance, if its handler
 blocks its only thread or ignores its context, still costs requests until it is replaced.
+
+## A request's CPU
+
+Counting by revision is three atomic additions and two searches of a short list. On one crowded machine,
+`BenchmarkCountingByRevision` gave 61 to 72 ns, and 204 to 294 ns with a metrics path to hide. `BenchmarkRequest/nothing`, in
+test/cost, ran alternately there. Its noise is far larger than that:
+
+| Nodes' µs a request | Before | After (1c7b3ac6) |
+|---|---|---|
+| 1,100 a second | 143, 120, 156 | 142, 140, 141 |
+| Saturated | 53, 61, 60 | 57, 52, 58 |
