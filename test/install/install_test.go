@@ -77,6 +77,11 @@ func (sh shell) runNewProjects(t *testing.T, forktree string) {
 			if tree := sh.run(t, forktree, "tree", language, "--json"); strings.Contains(tree, `"cold"`) || !strings.Contains(tree, `"mode"`) {
 				t.Errorf("it is not cloned: %s", tree)
 			}
+			// A stalled machine may rightly refuse or delay some requests.
+			rehearse := "rehearse --from=10 --to=30 --ramp=1s --for=3s --deadline=10m --max-lost=100 --json " + language
+			if said := sh.run(t, forktree, strings.Fields(rehearse)...); !strings.Contains(said, `"wrong":0,`) || strings.Contains(said, `"good":0,`) {
+				t.Errorf("the rehearsal said:\n%s", said)
+			}
 		})
 	}
 }
