@@ -381,3 +381,11 @@ Those that are still open are the [known issues](../../docs/known-issues.md). [p
 - [A simulated dead site](bug-sim-dead-site-buyers.md): its buyers fell on a few nodes
 - [Standby beyond memory](standby-beyond-memory.md): a node with little memory was sent images without end
 - [A late repair](bug-repair-a-tick-late.md): a lost copy was noticed a tick late
+- [A torn reading of memory](bug-shares-of-memory-torn-by-an-exit.md): a child that ended meanwhile counted twice
+- [A missed SIGTERM](bug-sigterm-lost-in-a-finalizer.md): it reached Python inside a finalizer
+- [A refused agent](bug-slow-node-hid-a-refused-agent.md): a slow node failed such a server's deploy
+- [Ties and stalls](bug-tests-that-a-tie-or-a-stall-failed.md): tests that failed by chance
+- [The overdraft](bug-waiting-requests-took-the-overdraft.md): stalled clients took what was kept for buyers
+- [Copies of 0.1](copies-of-0.1-did-not-count.md): they stopped counting once they were encrypted
+- [A release at a full quota](release-at-a-full-quota.md): it ended every replica at once
+- [A drain without root](drain-without-root.md): the kernel may refuse the filter that stops new connections (open)

@@ -101,6 +101,16 @@ Read these first, in this order.
 - [streams-and-lanes](streams-and-lanes.md): what `concurrency` means for streams
 - [own-server-and-mesh](own-server-and-mesh.md): our HTTP/1 server and our mesh, each against the library
 
+## Rehearsing and operating
+
+- [rehearsals](rehearsals.md): a user's own sale, and what ran out first
+- [set](set.md): changing a quota with no revision
+- [instances-own-metrics](instances-own-metrics.md): applications' metrics, and direct requests
+- [whole-lines](whole-lines.md): logs at a sale's rate
+- [dashboard-history](dashboard-history.md): fifteen minutes in little memory
+- [named-tokens](named-tokens.md): roles, limits and revocation
+- [audit-log](audit-log.md): an entry for each change
+
 ## Beyond the main job
 
 - [revisions](revisions.md): splits, rollbacks and known on-sales

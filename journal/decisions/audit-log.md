@@ -33,3 +33,10 @@ One ring would let a stranger, or a viewer, push out the history. There are thre
 token with the most entries loses its oldest, so a deployer who floods the log displaces another's entries only while that other
 has more than it. It can still push out its own. Strangers are also limited in rate, or they could make every node write to etcd
 without pause; tokens that have ended have their own allowance, so that noise does not hide them.
+
+## Under load
+
+One run, four nodes on a crowded machine. Twelve clients set secrets for 13 s: two admins, a viewer and a stranger. etcd's leader
+was killed at 4 s, and one admin revoked at 9 s. All 204 stored secrets had an entry, two of them `applied` with no answer sent,
+and no entry claimed a secret that was absent. All 178 refusals of the viewer had one. The stranger's 5,462 refused calls left 83.
+No call that began after `revoke` returned was accepted, of 90 that were answered.
