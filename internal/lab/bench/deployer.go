@@ -35,6 +35,8 @@ type Deployer struct {
 	Client func(node int) *client.Client
 	// AtOnce bounds the warm-ups during set-up, where they share a machine. With 0 there is no bound.
 	AtOnce int
+	// Through, if set, lists the only nodes that warm up servers. A node clones none from a CPU with instructions that its own lacks.
+	Through []int
 
 	releases map[int]*release // by the index of the event
 	running  sync.WaitGroup
@@ -211,10 +213,18 @@ func (d *Deployer) deploy(ctx context.Context, r scenario.Release, held func()) 
 	return published, err
 }
 
-// send goes through a different node for each function, as far as there are nodes.
+// nodeFor gives each function a different node to be deployed through, as far as there are nodes.
+func (d *Deployer) nodeFor(function int) int {
+	nodes := d.Scenario.Fleet.SpreadNodes(d.Scenario.Fleet.NodeCount())
+	if len(d.Through) > 0 && d.Scenario.Functions[function].Runtime.IsServer() {
+		nodes = slices.DeleteFunc(nodes, func(node int) bool { return !slices.Contains(d.Through, node) })
+	}
+	return nodes[function%len(nodes)]
+}
+
 func (d *Deployer) send(ctx context.Context, r scenario.Release, held func()) (Published, error) {
 	index := d.Scenario.FunctionIndex(r.Function)
-	f, node := d.Scenario.Functions[index], d.Scenario.Fleet.SpreadNodes(len(d.Scenario.Functions))[index]
+	f, node := d.Scenario.Functions[index], d.nodeFor(index)
 	got, err := d.Client(node).Deploy(ctx, d.manifest(f, r), d.Examples[f.Runtime].Artifact, func(step string, _, _ int64) {
 		if step == labnode.HeldStep {
 			held()

@@ -78,6 +78,15 @@ func (l Layout) controlURL(node int) string {
 	return "https://" + l.addr(node, controlPort)
 }
 
+// gateways are all nodes', since buyers go to another site when their own is lost.
+func (l Layout) gateways() map[string]string {
+	urls := map[string]string{}
+	for i, n := range l.Nodes {
+		urls[n.Name] = "http://" + l.addr(i, gatewayPort)
+	}
+	return urls
+}
+
 // site lists the nodes that share a site with one, itself included.
 func (l Layout) site(node int) (nodes []int) {
 	for i, n := range l.Nodes {

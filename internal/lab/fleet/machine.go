@@ -49,6 +49,7 @@ type Options struct {
 	Home bool
 	// Example, on the one machine that conducts, is the checkout example's folder.
 	Example string
+	Through []int // see bench.Deployer
 	// Journal, if set, is a file that keeps the checker's record as the run goes
 	// on. If it exists, the machine has lost power and takes up its run again.
 	Journal string
@@ -106,7 +107,9 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 		return nil, err
 	}
 	defer m.office.Close()
-	m.deployer = &bench.Deployer{Scenario: m.Scenario, Policy: m.Policy, Office: m.office, Checker: m.checker, Client: m.cluster}
+	m.deployer = &bench.Deployer{
+		Scenario: m.Scenario, Policy: m.Policy, Office: m.office, Checker: m.checker, Client: m.cluster, Through: m.Through,
+	}
 	defer m.deployer.Close()
 	if err := m.serveFleetClock(ctx); err != nil {
 		return nil, err
@@ -314,21 +317,20 @@ func (m *machine) play(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
+func (m *machine) job() load.Job {
 	job := load.Job{
-		Scenario: m.Scenario, Share: *m.Load, Gateways: map[string]string{}, RecordPath: m.recordPath(), Patience: m.Settle, Overtime: farewell / 2,
-		NameBuyers: m.office.Audits(), FirstBuyer: m.firstBuyer(),
-	}
-	for i, n := range m.Layout.Nodes {
-		if m.Load.Fraction(n.SiteIndex) > 0 {
-			job.Gateways[n.Name] = "http://" + m.Layout.addr(i, gatewayPort)
-		}
+		Scenario: m.Scenario, Share: *m.Load, Gateways: m.Layout.gateways(), RecordPath: m.recordPath(),
+		Patience: m.Settle, Overtime: farewell / 2, NameBuyers: m.office.Audits(), FirstBuyer: m.firstBuyer(),
 	}
 	if m.Home {
 		job.Home = m.summary.Node
 	}
+	return job
+}
+
+func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
 	cmd := load.Command(ctx, m.Binary)
-	generator, err := load.Launch(cmd, job)
+	generator, err := load.Launch(cmd, m.job())
 	if err != nil {
 		return nil, err
 	}

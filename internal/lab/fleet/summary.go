@@ -26,7 +26,7 @@ const (
 )
 
 // A Summary is all that one machine has to say of a run. Its file is under
-// 50 KB for a scenario like those of the repository, and some 30 bytes more for each payment.
+// 50 KB for a scenario with one function, a few more for each other one, and some 30 bytes more for each payment.
 type Summary struct {
 	Node      string    `json:"node,omitempty"`
 	Policy    string    `json:"policy"`
@@ -110,6 +110,22 @@ type Sample struct {
 	Spilled   uint64  `json:"spilled"`
 	Refused   uint64  `json:"refused"`
 	Executed  uint64  `json:"executed"`
+
+	Functions map[string]FunctionSample `json:"functions,omitempty"` // if there are several
+}
+
+// A FunctionSample is one function's part of a Sample.
+type FunctionSample struct {
+	Instances      int     `json:"instances,omitempty"`
+	Ready          int     `json:"ready,omitempty"`
+	Rights         int32   `json:"rights,omitempty"`
+	Queued         int32   `json:"queued,omitempty"`
+	Offered        uint64  `json:"offered,omitempty"`
+	Spilled        uint64  `json:"spilled,omitempty"`
+	Refused        uint64  `json:"refused,omitempty"`
+	Failed         uint64  `json:"failed,omitempty"`
+	Executed       uint64  `json:"executed,omitempty"`
+	RequestSeconds float32 `json:"request_seconds,omitempty"`
 }
 
 // summarize ends the watch. No task may be running.

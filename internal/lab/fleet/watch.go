@@ -66,7 +66,29 @@ func sampleOf(at time.Duration, busyPct float64, status *apiv1.NodeStatusRespons
 		s.Rights += int(f.Rights)
 		s.Offered, s.Spilled, s.Refused, s.Executed = s.Offered+f.Offered, s.Spilled+f.Spilled, s.Refused+f.Refused, s.Executed+f.Executed
 	}
+	if len(status.GetFunctions()) > 1 {
+		s.Functions = sampleFunctions(status)
+	}
 	return s
+}
+
+func sampleFunctions(status *apiv1.NodeStatusResponse) map[string]FunctionSample {
+	samples := map[string]FunctionSample{}
+	for name, f := range status.Functions {
+		samples[name] = FunctionSample{
+			Rights: f.Rights, Queued: f.Queued, Offered: f.Offered, Spilled: f.Spilled, Refused: f.Refused, Failed: f.Failed,
+			Executed: f.Executed, RequestSeconds: float32(f.RequestSeconds),
+		}
+	}
+	for _, instance := range status.Instances {
+		s := samples[instance.Function]
+		s.Instances++
+		if instance.Ready {
+			s.Ready++
+		}
+		samples[instance.Function] = s
+	}
+	return samples
 }
 
 // takeBaseline notes what set-up left behind.

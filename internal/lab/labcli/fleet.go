@@ -119,6 +119,7 @@ func fleetRunCommand() *cobra.Command {
 	var o fleet.Options
 	var trial trialFlags
 	var share string
+	var through []string
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO.yaml [-- NODE FLAGS]",
 		Short: "Play this machine's part in a run: its node, its load, its faults and its checks",
@@ -140,6 +141,13 @@ machine without --host has no node.`,
 			if err = chooseShare(&o, share); err != nil {
 				return err
 			}
+			for _, host := range through {
+				node := o.Layout.Index(host)
+				if node == fleet.NoNode {
+					return fmt.Errorf("--deploy-through names %s, which %s does not list", host, where.hosts)
+				}
+				o.Through = append(o.Through, node)
+			}
 			if o.Binary, err = os.Executable(); err != nil {
 				return err
 			}
@@ -157,6 +165,7 @@ machine without --host has no node.`,
 	trial.register(cmd)
 	flags.StringVar(&share, "load", "own", "the traffic to offer: own (the node's), none, or `PART/PARTS` of the whole fleet's, from 0")
 	flags.StringVar(&o.Example, "conduct", "", "conduct the run, deploying the checkout example in this `folder`, or the one beside it of a function's runtime")
+	flags.StringSliceVar(&through, "deploy-through", nil, "deploy servers only through these `hosts`, those with the fleet's oldest CPU")
 	flags.DurationVar(&o.Patience, "patience", 15*time.Minute, "how long to wait for the start time")
 	flags.DurationVar(&o.Lead, "lead", 8*time.Second, "the notice that the conductor gives of the start, up to 25s")
 	flags.DurationVar(&o.Settle, "settle", scenario.Settle, "how long the run lasts after its traffic; the same on all machines")
