@@ -23,14 +23,15 @@ const (
 	gatewayPort = iota
 	controlPort
 	peerPort
-	probePort
+	probePort    // during a run, one machine serves the time here
+	providerPort // on loopback only
 )
 
 // A Layout says which machine is which of a scenario's nodes.
 type Layout struct {
 	Nodes []scenario.Node
 	Hosts []string // by node
-	Port  int      // the first of four, the same on every machine
+	Port  int      // the first of five, the same on every machine
 }
 
 // ReadLayout takes a file with one host for each node, site after site.

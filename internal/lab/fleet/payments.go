@@ -8,9 +8,9 @@ import (
 )
 
 // openOffice gives each node a payment provider on its own machine, at one address for all. Nodes
-// that share a machine share the first one's. No probe runs meanwhile, so its port is free.
+// that share a machine share the first one's.
 func (m *machine) openOffice(ctx context.Context) error {
-	m.office = backoffice.New(m.Scenario, nil, m.Layout.loopback(0, probePort))
+	m.office = backoffice.New(m.Scenario, nil, m.Layout.loopback(0, providerPort))
 	switch {
 	case !m.office.Audits() || m.Node == NoNode || m.Node > 0 && m.Layout.onLoopback(m.Node):
 		return nil

@@ -38,7 +38,7 @@ func (p *place) register(cmd *cobra.Command, out string) {
 	flags.SortFlags = false
 	flags.StringVar(&p.hosts, "hosts", "", "file with one host for each of the scenario's nodes, site after site")
 	flags.StringVar(&p.host, "host", "", "this machine, as that file spells it")
-	flags.IntVar(&p.port, "port", 7700, "the first of the four ports that every machine uses")
+	flags.IntVar(&p.port, "port", 7700, "the first of the five ports that every machine uses")
 	flags.StringVar(&p.out, "out", out, "the file to write")
 	cmd.MarkFlagRequired("hosts")
 }
