@@ -15,6 +15,9 @@ import (
 // headroom is how many times the instances that would just keep up are advised.
 const headroom = 1.25
 
+const hostAdvice = "Look at how those fared, and at the function's own pools of workers and connections. " +
+	"More instances will not help a slow host."
+
 // word says what shows a cause, and what to change.
 func (d *diagnosis) word(v verdict, s State) (evidence, advice string) {
 	name, needed := v.function, d.instancesNeeded(v.function)
@@ -45,9 +48,11 @@ func (d *diagnosis) word(v verdict, s State) (evidence, advice string) {
 			ahead + " Or add `clone:` to its manifest, so that instances start warm."
 	case v.cause == Starts:
 		return fmt.Sprintf("%s, while more clones were starting. Each takes about %s.", load, span(s.StartTime)), ahead
+	case v.cause == Host && d.lateUnloaded && name == d.Function:
+		return fmt.Sprintf("%s. Even requests that found an instance free were late. It may call %s.", load, plot.Some(d.unseen(s))), hostAdvice
 	case v.cause == Host:
 		return fmt.Sprintf("%s. A request ran for %s, nearly all of it waiting. It may call %s.", load, span(s.RunTime), plot.Some(d.unseen(s))),
-			"Look at how those fared, and at the function's own pools of workers and connections. More instances will not help a slow host."
+			hostAdvice
 	case v.cause == Handler:
 		return fmt.Sprintf("A request to %s runs for %s, and the deadline is %s.", name, span(s.RunTime), span(d.Plan.Deadline)),
 			"Make the handler quicker, or raise the deadline. More instances will not help."

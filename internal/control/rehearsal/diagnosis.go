@@ -68,7 +68,7 @@ func Diagnose(e Evidence) []Finding {
 		state       State // at its worst step
 	}
 	var accounts []*account
-	d := diagnosis{Evidence: e, best: bestLatencies(e.Moments), cost: costs(e.Moments)}
+	d := diagnosis{Evidence: e, best: bestLatencies(e.Moments), cost: costs(e.Moments), lateUnloaded: e.lateWithoutLoad()}
 	for i, step := range e.Tally.Steps {
 		due, lost := time.Duration(i)*score.Step, step.Offered()-step[score.Good]
 		if lost == 0 {
@@ -120,6 +120,28 @@ type diagnosis struct {
 	best        map[string]time.Duration
 	cost        map[string]float64
 	before, now map[string]State
+
+	lateUnloaded bool
+}
+
+// lateWithoutLoad reports whether even the first requests, which found an instance free, were late, and no callee explains it.
+// The nodes' run times are smoothed, and take seconds to show that.
+func (e Evidence) lateWithoutLoad() bool {
+	if len(e.Moments) == 0 || slices.ContainsFunc(e.Tally.Steps, func(step score.Counts) bool { return step[score.Good] > 0 }) {
+		return false
+	}
+	var own, callees time.Duration
+	for _, m := range e.Moments {
+		for name, s := range m.Functions {
+			if name == e.Function {
+				own = max(own, s.Latency)
+			} else {
+				callees = max(callees, s.Latency)
+			}
+		}
+	}
+	first := e.Moments[0].Functions[e.Function]
+	return first.Ready > 0 && first.Queued == 0 && own-callees > e.Plan.Deadline && callees < e.Plan.Deadline/2
 }
 
 // bestLatencies finds what each function's requests took at best, while it dropped none.
@@ -184,13 +206,13 @@ func (d *diagnosis) slowed(function string) bool {
 func (d *diagnosis) shortage(function string) Cause {
 	s, known := d.now[function]
 	full, waits := s.IdleCores < fullBelow*s.Cores, s.UsedCores < float64(s.Ready)/2
-	tooLong := s.RunTime > d.Plan.Deadline
+	tooLong, alwaysLate := s.RunTime > d.Plan.Deadline, d.lateUnloaded && function == d.Function
 	switch {
 	case !known:
 		return Unknown
 	case full && d.cost[function]*s.Offered > s.UsedCores+s.IdleCores+0.5:
 		return Cores
-	case waits && len(d.unseen(s)) > 0 && (tooLong || d.slowed(function) && !full):
+	case waits && len(d.unseen(s)) > 0 && (tooLong || alwaysLate || d.slowed(function) && !full):
 		return Host
 	case tooLong && cmp.Or(d.best[function], s.RunTime) > d.Plan.Deadline:
 		return Handler

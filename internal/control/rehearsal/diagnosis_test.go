@@ -74,6 +74,33 @@ func TestErrorsAndSlowHandlersAreNoShortage(t *testing.T) {
 	}
 }
 
+func TestAHostThatWasSlowFromTheStartIsNotTakenForTheQuota(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(first, fraud *State, step *score.Counts)
+		want   Cause
+	}{
+		"all were late":         {func(_, _ *State, _ *score.Counts) {}, Host},
+		"one was in time":       {func(_, _ *State, step *score.Counts) { step[score.Good] = 1 }, Quota},
+		"it began with none":    {func(first, _ *State, _ *score.Counts) { first.Ready = 0 }, Quota},
+		"it began with a queue": {func(first, _ *State, _ *score.Counts) { first.Queued = 9 }, Quota},
+		"a callee was slow":     {func(_, fraud *State, _ *score.Counts) { fraud.Latency = 900 * ms }, Quota},
+	} {
+		e := overloaded(score.Late, func(_ int, shop, _ *State) { // its run time still shows 40 ms
+			shop.Quota, shop.Hosts, shop.Latency, shop.IdleCores = 2, []string{"pay:443"}, 1500*ms, 0
+		})
+		for i := range e.Tally.Steps {
+			e.Tally.Steps[i][score.Good] = 0
+		}
+		states := e.Moments[0].Functions
+		shop, fraud := states["shop"], states["fraud"]
+		c.change(&shop, &fraud, &e.Tally.Steps[0])
+		states["shop"], states["fraud"] = shop, fraud
+		if found := Diagnose(e); len(found) != 1 || found[0].Cause != c.want {
+			t.Errorf("%s: found %+v; want %s", name, found, c.want)
+		}
+	}
+}
+
 func TestTheFirstCauseThatMattersLeads(t *testing.T) {
 	for until, want := range map[int]Cause{3: Quota, 5: Starts} {
 		found := Diagnose(overloaded(score.Refused, func(second int, shop, _ *State) {
