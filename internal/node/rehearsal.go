@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"slices"
 
 	"github.com/forktree/forktree/internal/control/rehearsal"
@@ -23,10 +24,10 @@ func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
 		Node: n.Name, Machine: self.Machine, Cores: n.loop.machine.Count(), IdleCores: *n.loop.idleCores.Load(),
 		RoomFree: n.loop.shared.Room.Free(), Draining: n.drainer.reached(rules.Replacing),
 		Functions: map[string]rehearsal.FunctionReading{},
-		Gateway:   &rehearsal.Gateway{URL: "http://" + n.GatewayListen, Certificates: n.certificates.Leaves()},
+		Gateway:   &rehearsal.Gateway{URL: "http://" + fromThisMachine(n.GatewayListen), Certificates: n.certificates.Leaves()},
 	}
 	if n.certificates != nil {
-		reading.Gateway.URL = "https://" + n.GatewayListen
+		reading.Gateway.URL = "https://" + fromThisMachine(n.GatewayListen)
 	}
 	for _, f := range *n.loop.functions.Load() {
 		if !slices.Contains(functions, f.name) {
@@ -48,4 +49,13 @@ func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
 		reading.Functions[f.name] = r
 	}
 	return reading
+}
+
+// fromThisMachine is the address by which a node reaches its own listener. The advertised one may lie beyond a NAT.
+func fromThisMachine(listen string) string {
+	host, port, _ := net.SplitHostPort(listen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return listen
 }
