@@ -4,8 +4,8 @@ BUF      := github.com/bufbuild/buf/cmd/buf@v1.75.0
 LINTER   := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 SCENARIO ?= scenarios/onsale-16.yaml
 
-# Many tests start whole clusters, so packages get four cores each.
-TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
+# Many tests start whole clusters, so packages get at least four cores each.
+TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 3 ? 3 : n)))
 TEST_FLAGS ?=
 
 .PHONY: build dist test test-long lint lint-new demo bench generate generate-agents clean
@@ -21,7 +21,9 @@ dist:
 # The packages that run many clusters or servers, which take most of the time.
 LONG := /test/(access|bots|calls|conformance|e2e|faults|images|install|netns|ops|process|rehearse|servers|starts|upgrade|watch|web)$$
 LONG := $(LONG)|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
-# Of those, these count the buyers that an attack costs and the bytes that a copy takes. Both
+# Of those, these take every core that there is, so they run before the fault tests, which count lost requests.
+HUNGRY := /lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
+# These count the buyers that an attack costs and the bytes that a copy takes. Both
 # depend on the nodes having processors, so they run when the others have ended.
 APART := /test/(bots|netns)$$
 # The timeout is a whole package's, and only there to end a hang.
@@ -31,9 +33,10 @@ test: lint
 	$(GO_TEST) $$(go list ./... | grep -Ev '$(LONG)')
 	cd rivals/knative && go test ./...
 
-# test/faults takes longest, so it starts first.
+# In each step, the packages that take longest start first.
 test-long:
-	$(GO_TEST) ./test/faults $$(go list ./... | grep -E '$(LONG)' | grep -Ev '$(APART)|/test/faults$$')
+	$(GO_TEST) $$(go list ./... | grep -E '$(HUNGRY)' | sort -r)
+	$(GO_TEST) ./test/faults $$(go list ./... | grep -E '$(LONG)' | grep -Ev '$(HUNGRY)|$(APART)|/test/faults$$')
 	$(GO_TEST) $$(go list ./... | grep -E '$(APART)')
 
 lint:
