@@ -90,7 +90,11 @@ func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
 	sellMore()
 	t.Logf("%d requests were answered", answers.Load())
 
-	if status := current.run("status"); strings.Count(status, " "+version.String()+" ") != len(current.cluster.Nodes) {
-		t.Errorf("not every node is of version %s:\n%s", version.String(), status)
-	}
+	clustertest.Eventually(t, func() error { // the command fails while a node is slow
+		status, err := current.command("status").Output()
+		if err != nil || strings.Count(string(status), " "+version.String()+" ") != len(current.cluster.Nodes) {
+			return fmt.Errorf("not every node is of version %s (%v):\n%s", version.String(), err, status)
+		}
+		return nil
+	})
 }
