@@ -97,3 +97,20 @@ The transport's own records were read too. Their key is exported from each hands
 a length is bounded before it is read, and an end inside a record is an error. One caller broke the order. A parent's refusal could
 overtake records that were sealed but not yet written, so the child would see a damaged record in place of the refusal. No nonce repeated.
 66d27f4c fixed it.
+
+## The last features and the steadying of tests, from 21b54024 to f358cbbe
+
+The changed and deleted tests were read against their old versions, and not run. Those not listed follow a new signature, or wait
+for the same condition in a safer way.
+
+| Change | Verdict |
+|---|---|
+| `TestReleaseSplitAndRollbackUnderLoadLoseNothing` | **Weaker in the canary's lower bound,** where it had asked for more than docs/releasing.md promises. It leaves out what the other revision answered on a node whose canary was not yet ready or had yielded. So a node that yields without need, or never takes its canary back, passes if the others give 900 answers. Turns made up later also count: one run gave 12.7% for a true 9.5%. `TestCanaryGetsItsShare` and `TestIdleCanaryYieldsItsRightToAQueueAndComesBack` cover those rules without real nodes. The load, the upper bound and the check for losses are the same. |
+| `TestRottenDiskCacheServesNoWrongAnswerAndIsMadeAgain` | The same two conditions in the other order. The file now has 90 s of its own to be replaced. |
+| `TestDrainResetsNoConnectionThatItLetBegin` | The same where the kernel allows a socket filter. **Where it does not, a reset is now a known bug and no failure.** |
+| The depot's test fleet | **Weaker.** It repeats an order for a lazy link after any "frozen" refusal, so these tests would miss a healthy parent being taken for frozen now and then. Its bound on hangs went from 40 s to 2 minutes. |
+| The WebAssembly tests' `stop` | It waits 10 s for a worker's report, so those tests no longer show that the product's 0.5 s is enough. |
+| The runtimes' tests of timeouts and grace | The times are longer. The order of events and the assertions are the same. |
+| `TestOutputIsLoggedWithinBounds`, `TestListLogsEventsAndCompletion` | They follow the new, larger bounds, and allow more on a slow run. `TestEveryLineIsKeptWholeOrCounted` checks the bounds on a fake clock. |
+| `TestLightenRaisesNiceness`, and half of `TestLowerPriorityYieldsOnlyFullCores` | Gone with the CPU weights. |
+| A fleet run's gateways | Stricter on the surviving sites, which now get a lost site's buyers. Losses in runs that kill a site cannot be compared with earlier ones, in which those buyers had nowhere to go. |
