@@ -15,6 +15,8 @@ These figures are of the commits that each page names. [docs/performance.md](../
 
 ## Checks and other runs
 
+- [operating-tried](operating-tried.md): rehearsals, `set`, metrics and tokens, tried from the documents
+- [installing-0.3](installing-0.3.md): the package, the demo and the tests on a fresh system, and upgrades
 - [shop-and-streams-tried](shop-and-streams-tried.md): calls, priority, streams and an upgrade, tried from the documents
 - [real-machines](real-machines.md): what broke at each size of fleet
 - [two-cores](two-cores.md): the README on a small machine

@@ -92,12 +92,20 @@ func (b browser) awaitText(id, text string) {
 	b.await(fmt.Sprintf("byId(%q).textContent.includes(%q)", id, text))
 }
 
-// clickFork clicks where the canvas shows the node.
+// clickFork clicks where the canvas shows the node. News can move the tree between aiming and clicking, and only then does it aim again.
 func (b browser) clickFork(node string) {
 	b.t.Helper()
-	b.await("!tree.moving")
-	at := evaluate[[2]float64](b, fmt.Sprintf(`((box, fork) => [box.x + fork.x, box.y + fork.y])(byId("tree").getBoundingClientRect(), tree.forks.get(%q))`, node))
-	b.do(chromedp.MouseClickXY(at[0], at[1]))
+	place := fmt.Sprintf(`((box, fork) => [box.x + fork.x, box.y + fork.y])(byId("tree").getBoundingClientRect(), tree.forks.get(%q))`, node)
+	clustertest.Eventually(b.t, func() error {
+		b.await("!tree.moving")
+		at := evaluate[[2]float64](b, place)
+		b.do(chromedp.MouseClickXY(at[0], at[1]))
+		if evaluate[bool](b, fmt.Sprintf("shown.chosen === %q", node)) || evaluate[[2]float64](b, place) == at {
+			return nil
+		}
+		evaluate[bool](b, "choose(null), true")
+		return fmt.Errorf("%s keeps moving", node)
+	})
 }
 
 func (b browser) screenshot(name string) {

@@ -127,7 +127,7 @@ func TestDashboardShowsEightHundredNodes(t *testing.T) {
 		});
 	})`))
 	b.await(`document.querySelectorAll(".node").length === 800 && document.querySelectorAll(".site").length === 40`)
-	b.await(`[...tree.forks.values()].some((fork) => fork.node.orphan === "rescued") && !tree.moving`)
+	b.await(`[...tree.forks.values()].some((fork) => fork.node.orphan === "rescued") && tree.forks.size === 800 && !tree.moving`)
 	b.screenshot("large")
 	b.await("document.documentElement.scrollHeight <= innerHeight && document.documentElement.scrollWidth <= innerWidth")
 	b.await(`((canvas) => [...tree.forks.values()].every(({x, y}) => x > 0 && y > 0 && x < canvas.clientWidth && y < canvas.clientHeight))(byId("tree"))`)
