@@ -3,6 +3,7 @@
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
 - [shop-on-one-machine](shop-on-one-machine.md): twelve functions on 16 nodes that share 32 cores
+- [release-0.3](release-0.3.md): the release beside c10dbb62, real replicas and the baseline
 - [servers-on-sale](servers-on-sale.md): Node.js and Java in the on-sale, with and without payments
 - [reprice](reprice.md): new prices before the ramp and at the peak
 - [burst-on-machines-0.3](burst-on-machines-0.3.md): the burst on 32 machines, in turn with 0.2

@@ -22,7 +22,8 @@ Runs with a seventh of the cores or more withheld cannot be compared with the re
 
 - `--policy prestarted` puts every image on every node, which comes to about 120 GB with the reserves, and was not run. The held instances stand in for it. A variant with no staging and no memory limit had not ended
   after 14 minutes, for a reason that is not known.
-- `--policy replicas` failed to deploy the checkout: its sample's call of `pricing` got 429. Probably that is because the lab keeps no replica, and starting one takes longer than the caller's `timeout`.
+- `--policy replicas` failed to deploy the checkout: its sample's call of `pricing` got 429. The lab kept no replica, and in a small copy of the chain the call was refused as the caller's `timeout` ran out.
+  From 39fe80c2 the lab keeps one of each callee, and that chain deploys. A user who gives such a callee `min: 0` still meets this.
 - `shop-faults-16`.
 
 ## Why buyers are lost
@@ -52,6 +53,18 @@ planning 0.6, the link model 0.5. The harness and its questions took 0.7.
 
 A fourth run, with weights, was ended before its report. It was losing about 39% while two cores were withheld.
 The first run also had the machine's untouched memory, so the weights' part in the gap is not established. They did not save the checkout, which is their purpose.
-They stay until that is repeated, with `two-tenants-16` beside it.
+
+It was repeated on touched memory, with e17e6426 (without) and 21b54024 (with) in turn:
+
+| Seed | Weights | In all | Checkout | Worst other | Nodes' CPU seconds | Other |
+|---|---|---|---|---|---|---|
+| 22412 | without | 4.6 | 41.5 | 0.01 | 101 | 7 |
+| 22412 | with | 16.1 | 31.8 | 17.8 | 117 | 7 |
+| 22413 | without | 4.1 | 35.8 | 0.5 | 110 | 6 |
+| 22413 | with | 25.1 | 69.7 | 24.8 | 124 | 8 |
+
+`two-tenants-16` lost no checkout either way in three pairs (seeds 22401 to 22403), but it leaves half the cores idle, so the weights can hardly have applied.
+**The weights lost all three pairs in all, and two of three for the checkout.** They came in 69d86f00 and went in e2aa8d9c. They were not compared on separate machines.
+In these four runs every function of the checkout's chain was at its quota by the ramp's end, so scaling sooner would not have helped.
 
 On the same machine and commit, `onsale-16 --standby on` lost nothing in three pairs in turn with 52c1c829 (seeds 21171 to 21173). The p99 was 10.2, 15.0 and 9.9 ms, against 10.7, 16.1 and 10.0.
