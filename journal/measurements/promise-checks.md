@@ -246,6 +246,45 @@ The three checkouts are no lighter than at c10dbb62. Four newer tests were eased
 
 Later, 86087778 made `TestDiskCachesServeWhenNoMemoryAndNoStoredCopyIsLeft` [wait for the repair](../bugs/bug-repair-a-tick-late.md). That is sound: it still wants two sound copies, and loses only an accidental limit of about 2.4 s.
 
+## `set`, tokens, instances' metrics and rehearsals
+
+P119 to P132 were listed from the documents at 0dd4934a. All new scenarios but `rehearse` keep up a sale on six nodes through a kill, a freeze, three kinds of cut, a lost quorum and the death of all nodes.
+
+| Scenario | Promises |
+|---|---|
+| `settings` | P119: every node goes by what was set, also after deploys and restarts. P43 and P44 count processes against the set quota |
+| `named-tokens` | P120: a revoked token is refused. P121: its open calls end within a second. P122: roles and limits to functions. P123: each change has one true audit entry. P124: refusals are audited, and no secret is |
+| `desk`, `desk-replicas` | P125: only a rehearsal's requests are marked. P126: a direct request reaches its instance. P127: only those reach a revision with no traffic. P128: buyers cannot read an instance's metrics. P129: its counters and labels are true. P130: SIGTERM follows the last request, with grace. P131, for replicas: half of them serve during a release at a full quota |
+| `rehearse` | P132: a light rehearsal passes, with and without `--on-nodes` |
+
+All runs had 12 of the 32 cores, beside the project's own test suite. Load was read only now and then.
+
+| Commit | Scenarios | Seed | Load | Verdict |
+|---|---|---|---|---|
+| 0dd4934a | the 64 older ones, four at a time | 27040001 | 50 to 170 in the first 13 minutes | **failed:** `churn-live` **broke P22** and `patches` **broke P63.** The other 62 held; in all 893,622 requests, 373 faults and 1,510 commands, with no wrong answer. All finished, the machine never stalled, and the judge noticed all 1,063 spoilt records. An odd seed's random scenarios do not fence. P52 and P70 were not exercised |
+| 0dd4934a | `desk-replicas` | 27040102 | about 170 | held, but its log showed that all six rehearsals with `--on-nodes` that ran lost every request |
+| 0dd4934a | `rehearse` | 27040102 | not noted | **broke P132** |
+| 0dd4934a | `named-tokens` | 27040102 | about 170 | **broke P121** in 5 of 31 cases. P120 held in 3,586 cases, and P123 in 721 |
+| 0dd4934a | `settings` | 27040102 | about 80 at its end | held: 23,448 cases of P119, and 430 counts against a quota, 296 of them a lowered one |
+| 0dd4934a | `desk` | 27040102 | about 80 at its start | **failed** on P126, P129 and P130, by the checker's error. The judge missed one of 13 spoilt records |
+| b86cedb5 | `rehearse` | 27040204 | about 10 at its start | held |
+| b86cedb5 | `desk`, corrected | 27040204 | not noted | held |
+
+Between the two commits only rehearsals and the lab changed, so the other scenarios were not repeated.
+
+**P132 was the product's fault.** With the default `--gateway-listen :7700`, a node sent its own gateway requests with no host name, and each got `bad_request`. a2cdf066 is the fix.
+
+**P121 is the product's fault, and is open.** A direct request whose instance is on the node that took it ran to its handler's end, 4.1 s after `revoke` had returned. The client then got a TLS error and not the answer.
+Those that went to another node ended in time.
+
+**P22 and P63 broke as they did at 44821816, and stay open.** One `node_lost` of 913,398 requests came 0.04 s late, with no fault on. The checker itself sent up to 0.34 s late in those seconds, which fits starvation.
+Other such errors came only 0.2 s before their bound. In `patches`, 97 of 761 requests to Jetty and 5 of 756 to Node.js got 429 while three functions rolled back, those two at a full quota.
+All three became 8 to 25 times slower, but the checker's median lag stayed at 3 ms. So starvation is not shown. [A release at a full quota can refuse requests](../../docs/releasing.md).
+
+**`desk` told instances apart by host name,** which all clones share. They now draw a name in `after_clone`. The judge and the load are unchanged, and the change has had no second reading.
+
+Not checked here: expiry, tokens after a restore, a limited token's manifests, dashboards' sessions, the audit log's bounds, `set --min` and `--reset`, the mark across calls, a pass's expiry, SIGKILL after `grace`, and the bounds of logs.
+
 ## The quota
 
 In both records each extra process appeared within 10 ms after a real instance on the same node, and ended before that one was ready. The nodes' events show four instances.
