@@ -2,6 +2,8 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
+- [shop-on-machines](shop-on-machines.md): the shop on 32 machines, where it misses its target
+- [power-with-patches](power-with-patches.md): a loss of power, with patches and cached copies on the disks
 - [shop-on-one-machine](shop-on-one-machine.md): twelve functions on 16 nodes that share 32 cores
 - [release-0.3](release-0.3.md): the release beside c10dbb62, real replicas and the baseline
 - [servers-on-sale](servers-on-sale.md): Node.js and Java in the on-sale, with and without payments
