@@ -34,6 +34,24 @@ In the plain on-sale Go's instances took 53 to 54 CPU seconds, against 72 to 79.
 The servers' pairs compare the labs too: only the newer one gives each node a scheduler group of its own, which by itself once took Node.js from 13.9% to 4.0%.
 Earlier builds of 0.3 [lost more](servers-on-sale.md) with servers, and one run each does not show that this has ended.
 
+## 4f57794a
+
+Its product differs from 0dd4934a's only in `forktree rehearse`. All five runs had `--standby on`, and were valid.
+
+| Case | Seed | Result | Other |
+|---|---|---|---|
+| `shop-faults-16` | 351 | 6.3 in all; checkout 36.2, the others 0.8 to 2.8. The new prices were in force after 5.7 s | 15 |
+| `shop-16` | 352 | 8.5 in all; checkout 61.9, `browse` 5.7, the others 0.5 to 1.5. The processors waited 664 s for the host over the whole run | 22 |
+| `reprice-16`, Node.js | 353 | 4.5 / 94 / 2.0, nearly all stale. The small change was in force after 5.8 s, and the whole one not by the end | 0 |
+| `payments-16`, Java | 353 | 0.007 / 156 / 1.37 | 0 |
+| `onsale-16`, Node.js, concurrency 8 | 353 | 0 / 10 / 0.60 | 0 |
+
+**The release's `shop-16` has had no quiet host.** Over [all six runs without the weights](shop-on-one-machine.md), the checkout's loss follows "other": 21, 32, 36, 42, 62 and 82%
+at 1, 4, 6, 7, 22 and 33 s. So the host probably explains the last two, but they are also the only ones of later code, and a regression is not ruled out.
+The reprices may owe their gain to the touched memory and the quiet host, since nothing was changed for them.
+
+**Not run:** the shop as replicas or with `random`, servers as replicas, `reprice-16` in Java and `payments-16` in Node.js.
+
 ## e2aa8d9c in turn with [the baseline](baseline.md), c0914b6
 
 Both ran with the bench's default standby, so no idle node held the image. The last column is the seconds that the processors waited for the host, over both scenarios.
