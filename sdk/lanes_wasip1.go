@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
@@ -20,6 +21,7 @@ var requests server
 // A lane runs the handler for one request after another, in one goroutine, which so keeps the stack that it has grown.
 type lane struct {
 	number            int
+	goroutine         uint64
 	begun             chan struct{}
 	request, response []byte
 	ctx               context.Context    // of the open request
@@ -50,11 +52,26 @@ func (s *server) HangUp(number int) {
 	}
 }
 
+// handledID returns the id of the request whose handler is the calling goroutine, or nil.
+func (s *server) handledID() []string {
+	self := goruntime.GoroutineID()
+	for _, l := range s.lanes {
+		if l.goroutine != self {
+			continue
+		}
+		if id := abi.RequestField(l.request, []byte(abi.RequestIDHeader)); id != nil {
+			return []string{string(id)}
+		}
+	}
+	return nil
+}
+
 func (l *lane) serve() {
 	defer func() { // the handler has called runtime.Goexit
 		l.respond(nil)
 		go l.serve()
 	}()
+	l.goroutine = goruntime.GoroutineID()
 	for range l.begun {
 		if host.Lanes() > 1 {
 			goruntime.SetGroup(l.number + 1)

@@ -160,11 +160,15 @@ func callHeader(r *http.Request) http.Header {
 	if !strings.HasSuffix(r.URL.Hostname(), abi.CallSuffix) {
 		return r.Header
 	}
+	name := abi.ContextOfHeader
 	id, _ := r.Context().Value(requestIDKey{}).([]string)
+	if id == nil {
+		name, id = abi.HandlerOfHeader, requests.handledID()
+	}
 	if id == nil || r.Header == nil {
 		return r.Header
 	}
 	header := r.Header.Clone()
-	header[abi.RequestIDHeader] = id
+	header[name] = id
 	return header
 }

@@ -26,6 +26,10 @@ const ClientAddrHeader = "Forktree-Client-Addr"
 // RequestIDHeader is on every request from a gateway, and on every answer.
 const RequestIDHeader = "Forktree-Request-Id"
 
+// A guest may put a request's id in one of these on a call to a function: in the first if the call has
+// the request's context, and in the second if the request's handler makes the call itself, with another.
+const ContextOfHeader, HandlerOfHeader = "Forktree-Context-Of", "Forktree-Handler-Of"
+
 // CallSuffix ends the host names at which functions call each other.
 const CallSuffix = ".forktree.internal"
 

@@ -28,6 +28,7 @@ type Caller struct {
 	open        []*Request
 	startsUntil time.Time // or until its first request from a gateway
 	rehearsedAt time.Time // when it last got a rehearsal's request
+	stopping    bool
 }
 
 var lastSerial atomic.Uint64
@@ -51,6 +52,17 @@ func (c *Caller) MayCall(function string) bool {
 // Calling reports whether the gateway has a call of the instance's.
 func (c *Caller) Calling() bool { return c.calling.Load() > 0 }
 
+// BeginGrace says that the instance is finishing its work. Its calls then wait for an instance as those of a start do,
+// since there is no later time to make them. The caller may be nil.
+func (c *Caller) BeginGrace() {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stopping = true
+}
+
 // An Origin is what a request's calls take from its header. Any part may be empty.
 type Origin struct {
 	Traceparent, Tracestate []byte
@@ -60,14 +72,15 @@ type Origin struct {
 // A Request is one that may make calls. Its methods do nothing if it is nil.
 type Request struct {
 	Origin
-	caller      *Caller
-	id          []byte
-	sample      bool
-	rehearsal   bool
-	inherited   timedTerms // zero unless it is a call itself
-	began       time.Time
-	untimed     bool
-	endedInTime bool
+	caller    *Caller
+	ctx       context.Context // ends when its client hangs up
+	id        []byte
+	sample    bool
+	rehearsal bool
+	inherited timedTerms // zero unless it is a call itself
+	began     time.Time
+	untimed   bool
+	alarm     *alarm // nil until it waits for a call
 }
 
 // Expect describes an encoded request that the instance is about to get. The caller may be nil, and so is the result then.
@@ -76,7 +89,7 @@ func (c *Caller) Expect(ctx context.Context, encoded []byte) *Request {
 		return nil
 	}
 	field := func(name string) []byte { return bytes.Clone(abi.RequestField(encoded, []byte(name))) }
-	r := &Request{caller: c, id: field(abi.RequestIDHeader), sample: field(abi.SampleHeader) != nil, Origin: Origin{
+	r := &Request{caller: c, ctx: ctx, id: field(abi.RequestIDHeader), sample: field(abi.SampleHeader) != nil, Origin: Origin{
 		Traceparent: field("Traceparent"), Tracestate: field("Tracestate"),
 		ClientKey: field(ClientKeyHeader), ClientAddr: field(abi.ClientAddrHeader),
 	}}
@@ -125,45 +138,45 @@ func (r *Request) End() {
 	r.caller.mu.Lock()
 	defer r.caller.mu.Unlock()
 	if at := slices.Index(r.caller.open, r); at >= 0 {
-		r.endedInTime = r.terms(time.Now(), 0).Left > 0
+		r.endAlarm()
 		r.caller.open = slices.Delete(r.caller.open, at, at+1)
 	}
 }
 
 func (r *Request) terms(now time.Time, ownPriority int) chain.Terms {
-	left := r.caller.timeout
-	if !r.untimed {
-		left -= now.Sub(r.began)
+	t := r.inherited.Terms
+	if t.Depth == 0 {
+		t = chain.Terms{Priority: ownPriority, Starting: r.fromNode()}
 	}
-	if r.inherited.Depth == 0 {
-		return chain.Terms{Priority: ownPriority, Left: left, Starting: r.fromNode()}
-	}
-	t := r.inherited.asOf(now)
-	if left < t.Left || r.untimed && t.Left <= 0 { // a stream may outlast its caller's timeout, which ends with the answer's head
-		t.Left = left
-	}
+	t.Left = r.left(now)
 	return t
 }
 
-// Clues are the headers that a program has passed on to its call, if any. They can
-// only choose among the instance's open requests, or make a call deeper.
+// Clues are what a call's header says of the work that it is for. Any may be empty.
 type Clues struct {
 	RequestID, Traceparent []byte
+	ContextOf, HandlerOf   []byte // see abi.ContextOfHeader
 	Depth                  int
-	Sample, Rehearsal      bool
+	Sample                 bool
+	Proof                  Proof
 }
 
 // A Call is one that the gateway has, until End.
 type Call struct {
+	// Terms may be a guess, so their time is only advice for the callee.
 	Terms chain.Terms
 	// Origin is empty unless only one request can have made the call.
 	Origin
-	// Sample says that the program has passed the mark on, and does have a sample.
+	// Sample says that the program has passed that mark on.
 	Sample bool
 	Mark   Mark
+	// Wanted ends when a request that is known to wait for the call is out of time.
+	Wanted context.Context
+	// ForRequest says that a client or another function waits for the call, as far as the node can tell.
+	ForRequest bool
 
-	caller *Caller
-	last   *Request // of those that may have made it, the one with the most time; nil if there is none
+	caller        *Caller
+	late, inGrace bool
 }
 
 // BeginCall works out a call's terms from the requests that may have made it.
@@ -175,18 +188,15 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	made, now := Call{caller: c}, time.Now()
-	requests := c.suspects(clues)
-	made.Mark = c.mark(clues, requests, now)
+	made, now := Call{caller: c, Sample: clues.Sample, Wanted: context.Background(), inGrace: c.stopping}, time.Now()
+	requests, waits := c.suspects(clues, now)
+	if waits {
+		made.late, made.Wanted = requests[0].left(now) <= 0, requests[0].outOfTime(now)
+	}
+	made.Mark = c.mark(clues.Proof, requests, now)
 	terms := make([]chain.Terms, 0, 16)
-	var most time.Duration
 	for _, r := range requests {
-		t := r.terms(now, *priority)
-		if made.last == nil || t.Left > most {
-			made.last, most = r, t.Left
-		}
-		made.Sample = made.Sample || clues.Sample && r.sample
-		terms = append(terms, t)
+		terms = append(terms, r.terms(now, *priority))
 	}
 	switch len(requests) {
 	case 0: // a start, a hook or a timer
@@ -196,29 +206,42 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	}
 	made.Terms = chain.Inherit(terms...)
 	made.Terms.Depth = max(made.Terms.Depth, min(clues.Depth, chain.MaxDepth)+1)
+	made.ForRequest = len(requests) > 0 && !made.Terms.Starting
 	return made
 }
 
-// suspects returns the open requests that may have made a call. mu is held.
-func (c *Caller) suspects(clues Clues) (found []*Request) {
-	if len(clues.RequestID) > 0 {
-		if at := slices.IndexFunc(c.open, func(r *Request) bool { return bytes.Equal(r.id, clues.RequestID) }); at >= 0 {
-			return c.open[at : at+1]
-		}
-		return nil // it has been answered
+// suspects returns the open requests that may have made a call, and whether there is just one, which is known to wait for it.
+// A request that is out of time is among them only if the program has named it. mu is held.
+func (c *Caller) suspects(clues Clues, now time.Time) (found []*Request, waits bool) {
+	inTime := func(r *Request) bool { return r.left(now) > 0 }
+	switch {
+	case len(clues.RequestID) > 0:
+		found = c.openWhere(func(r *Request) bool { return bytes.Equal(r.id, clues.RequestID) })
+		return found, len(found) == 1 && len(clues.ContextOf) == 0
+	case len(clues.ContextOf) > 0: // which ends the call itself, unless the program has detached it
+		return c.openWhere(func(r *Request) bool { return bytes.Equal(r.id, clues.ContextOf) && inTime(r) }), false
+	case len(clues.HandlerOf) > 0: // after its timeout, a handler may be undoing its work
+		found = c.openWhere(func(r *Request) bool { return bytes.Equal(r.id, clues.HandlerOf) && inTime(r) })
+		return found, len(found) == 1
 	}
+	// Several requests may share a trace, so it proves nothing about the one that is still open.
 	if trace := traceOf(clues.Traceparent); trace != nil {
-		for _, r := range c.open {
-			if bytes.Equal(traceOf(r.Traceparent), trace) {
-				found = append(found, r)
-			}
-		}
+		found = c.openWhere(func(r *Request) bool { return bytes.Equal(traceOf(r.Traceparent), trace) && inTime(r) })
 	}
 	if found == nil && clues.Sample {
-		found = slices.DeleteFunc(slices.Clone(c.open), func(r *Request) bool { return !r.sample })
+		found = c.openWhere(func(r *Request) bool { return r.sample && inTime(r) })
 	}
-	if len(found) == 0 {
-		return c.open
+	if found == nil {
+		found = c.openWhere(inTime)
+	}
+	return found, false
+}
+
+func (c *Caller) openWhere(match func(*Request) bool) (found []*Request) {
+	for _, r := range c.open {
+		if match(r) {
+			found = append(found, r)
+		}
 	}
 	return found
 }
@@ -232,15 +255,16 @@ func traceOf(traceparent []byte) []byte {
 	return traceparent[from:to]
 }
 
-// ForRequest reports whether a client or another function waits for the call, as far as the node can tell.
-func (c Call) ForRequest() bool { return c.last != nil && !c.Terms.Starting }
-
-// Abandoned is for when the call's time is up. It reports whether the request that made it has run out of time,
-// where it might have been answered and left the call to finish.
-func (c Call) Abandoned() bool {
-	c.caller.mu.Lock()
-	defer c.caller.mu.Unlock()
-	return c.last != nil && !c.last.untimed && !c.last.endedInTime
+// Admit is chain.Terms.Admit, with no limit of time but that of a request that has already given up on the call.
+func (c Call) Admit(deadline time.Duration) (budget time.Duration, v chain.Verdict) {
+	t := c.Terms
+	if !c.late {
+		t.Left = chain.Unhurried
+	}
+	if c.inGrace {
+		deadline = max(deadline, chain.StartPatience)
+	}
+	return t.Admit(deadline)
 }
 
 // End says that the call has had its answer.

@@ -75,25 +75,80 @@ func TestACallOutlastsARequestThatWasAnsweredButNotOneThatTimedOut(t *testing.T)
 		c := newCaller()
 		for took, abandoned := range map[time.Duration]bool{time.Second: false, c.timeout: true} {
 			r := begin(t.Context(), c, clients("a"))
-			made := c.BeginCall(Clues{}, nil)
+			made := c.BeginCall(Clues{RequestID: []byte("a")}, nil)
 			time.Sleep(took)
 			r.End()
-			if made.Abandoned() != abandoned {
+			if (made.Wanted.Err() != nil) != abandoned {
 				t.Errorf("after a request of %v, abandoned is %t", took, !abandoned)
 			}
 		}
 	})
 }
 
-func TestOnlyASampleCanMarkItsCalls(t *testing.T) {
-	c := newCaller()
-	begin(t.Context(), c, clients("a"))
-	if c.BeginCall(Clues{Sample: true}, nil).Sample {
-		t.Error("a buyer's call passed for a sample")
+func TestARequestsTimeoutEndsOnlyTheCallsThatItIsKnownToWaitFor(t *testing.T) {
+	id := []byte("a")
+	for name, want := range map[string]struct {
+		Clues
+		hungUp, refused bool
+	}{
+		"a timer's":         {},
+		"with its id":       {Clues{RequestID: id}, true, true},
+		"its handler's":     {Clues{HandlerOf: id}, true, false},
+		"with its context":  {Clues: Clues{ContextOf: id}},
+		"in its trace":      {Clues: Clues{Traceparent: []byte(traceparent("a", "7"))}},
+		"an answered one's": {Clues: Clues{RequestID: []byte("b")}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCaller()
+			defer begin(t.Context(), c, clients("a")).End()
+			time.Sleep(c.timeout - time.Millisecond)
+			open := c.BeginCall(want.Clues, nil)
+			if budget, _ := open.Admit(time.Second); budget != time.Second {
+				t.Errorf("%s may wait %v for an instance", name, budget)
+			}
+			time.Sleep(time.Second)
+			_, verdict := c.BeginCall(want.Clues, nil).Admit(time.Second)
+			if hungUp := open.Wanted.Err() != nil; hungUp != want.hungUp || (verdict == chain.OutOfTime) != want.refused {
+				t.Errorf("%s: hung up is %t, and a later call gets verdict %d", name, hungUp, verdict)
+			}
+		})
 	}
-	begin(t.Context(), c, http.Header{abi.SampleHeader: {"1"}})
-	if c.BeginCall(Clues{}, nil).Sample || !c.BeginCall(Clues{Sample: true}, nil).Sample {
-		t.Error("the mark must go with the calls that the program gives it to, and no others")
+}
+
+func TestInheritedTimeCountsOnlyOnceItsCallerHasHungUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCaller()
+		ctx, hangUp := context.WithCancel(WithTerms(t.Context(), chain.Terms{Depth: 1, Left: time.Second}, 0))
+		defer begin(ctx, c, clients("a")).End()
+		time.Sleep(2 * time.Second)
+		made := c.BeginCall(Clues{RequestID: []byte("a")}, nil)
+		if _, verdict := made.Admit(time.Second); verdict != chain.Admitted || made.Terms.Left != c.timeout-2*time.Second {
+			t.Errorf("the verdict is %d, with %v left", verdict, made.Terms.Left)
+		}
+		hangUp()
+		if synctest.Wait(); made.Wanted.Err() == nil {
+			t.Error("the call goes on")
+		}
+	})
+}
+
+func TestTheCallsOfAStoppingInstanceWaitForAStart(t *testing.T) {
+	c := newCaller()
+	begin(t.Context(), c, clients("a")).End()
+	c.BeginGrace()
+	if budget, _ := c.BeginCall(Clues{}, nil).Admit(time.Second); budget < manifest.MaxGrace {
+		t.Errorf("it may wait %v", budget)
+	}
+}
+
+func TestASamplesMarkGoesWithTheCallsThatCopyIt(t *testing.T) {
+	c := newCaller()
+	sample := begin(t.Context(), c, http.Header{abi.SampleHeader: {"1"}})
+	for range 2 {
+		if c.BeginCall(Clues{}, nil).Sample || !c.BeginCall(Clues{Sample: true}, nil).Sample {
+			t.Error("the mark must go with the calls that the program gives it to, and no others")
+		}
+		sample.End()
 	}
 }
 

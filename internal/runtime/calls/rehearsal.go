@@ -1,7 +1,7 @@
 package calls
 
 import (
-	"bytes"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -30,25 +30,25 @@ func (m Mark) AddTo(request *abi.Builder) {
 	}
 }
 
+// A Proof is what a call itself shows of whether its work is real.
+type Proof uint8
+
+// The proofs.
+const (
+	NoProof Proof = iota
+	Real
+	Rehearsed
+)
+
 // mark takes a call's suspects. Even a lone one is no proof: the call may be a timer's, for a real order that was answered earlier.
 // mu is held.
-func (c *Caller) mark(clues Clues, suspects []*Request, now time.Time) Mark {
-	if c.rehearsedAt.IsZero() {
-		return Unmarked
-	}
-	marked, named, trace := 0, 0, traceOf(clues.Traceparent)
-	for _, r := range suspects {
-		if r.rehearsal {
-			marked++
-		}
-		if r.rehearsal && (len(clues.RequestID) > 0 || trace != nil && bytes.Equal(trace, traceOf(r.Traceparent))) {
-			named++
-		}
-	}
+func (c *Caller) mark(proof Proof, suspects []*Request, now time.Time) Mark {
 	switch {
-	case clues.Rehearsal, named > 0 && named == len(suspects):
+	case proof == Rehearsed:
 		return Rehearsal
-	case marked > 0, len(suspects) == 0 && now.Sub(c.rehearsedAt) < rehearsalLingers:
+	case proof == Real:
+	case slices.ContainsFunc(suspects, func(r *Request) bool { return r.rehearsal }),
+		len(suspects) == 0 && now.Sub(c.rehearsedAt) < rehearsalLingers:
 		return MaybeRehearsal
 	}
 	return Unmarked

@@ -55,6 +55,7 @@ func (in *instance) Stop() {
 const tidyingPart = 40
 
 func (in *instance) terminate() {
+	in.caller.BeginGrace()
 	in.kept.end() // a server may wait for them to close
 	if in.dismissal.Load() == nil {
 		in.awaitIdleThreads(in.fn.Grace / tidyingPart)

@@ -25,6 +25,7 @@ func (in *instance) stop(cause error) {
 		close(in.stopping)
 		go func() {
 			<-in.line.drained
+			in.caller.BeginGrace()
 			if !in.state.Schedules {
 				in.kill(cause)
 				return

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/peer/lobby"
 	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/rawio"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
@@ -44,9 +45,11 @@ func (d *directory) find(x *Exchange) (f *Function, rest string, ok bool) {
 
 func (f *Function) handleCall(x *Exchange, uri, host string, id abi.Field) {
 	header := &x.request.Header
-	clues := calls.Clues{RequestID: header.Peek(requestIDHeader), Traceparent: header.Peek(tracing.Header)}
-	clues.Sample = len(header.Peek(abi.SampleHeader)) > 0
-	clues.Rehearsal = string(header.Peek(abi.RehearsalHeader)) == "1" // a program may copy an absent one as "undefined"
+	clues := calls.Clues{
+		RequestID: header.Peek(requestIDHeader), Traceparent: header.Peek(tracing.Header), Sample: isSet(header.Peek(abi.SampleHeader)),
+		ContextOf: header.Peek(abi.ContextOfHeader), HandlerOf: header.Peek(abi.HandlerOfHeader),
+	}
+	clues.Proof = f.gateway.options.Passes.proofOf(clues, header.PeekAll(abi.RehearsalHeader))
 	if depth := header.Peek(calls.DepthHeader); len(depth) > 0 {
 		clues.Depth, _ = strconv.Atoi(string(depth)) // what is no number says nothing
 	}
@@ -56,7 +59,7 @@ func (f *Function) handleCall(x *Exchange, uri, host string, id abi.Field) {
 		priority = &caller.spec.Load().Priority
 	}
 	made := x.from.Caller.BeginCall(clues, priority)
-	if caller != nil && made.ForRequest() {
+	if caller != nil && made.ForRequest {
 		caller.countCall(x.from.Callee)
 	}
 	x.call = &made
@@ -84,8 +87,8 @@ func (f *Function) CallsMade() map[string]uint64 {
 }
 
 // admitCall returns how long a call may take to find an instance.
-func admitCall(terms chain.Terms, deadline time.Duration) (time.Duration, *problem) {
-	budget, verdict := terms.Admit(deadline)
+func admitCall(made *calls.Call, deadline time.Duration) (time.Duration, *problem) {
+	budget, verdict := made.Admit(deadline)
 	switch verdict {
 	case chain.TooDeep:
 		return 0, callTooDeep
@@ -102,15 +105,26 @@ func (x *Exchange) callContext(ctx context.Context, priority int) (_ context.Con
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(made.Terms.Left, func() {
-		if made.Abandoned() {
-			cancel()
-		}
-	})
+	stop := context.AfterFunc(made.Wanted, cancel)
 	return calls.WithTerms(ctx, made.Terms, priority), func() {
-		timer.Stop()
+		stop()
 		cancel()
 	}
+}
+
+// judgeCall replaces the outcome of a call that the node has hung up on. Its callee believes that nobody
+// reads the answer, and may have returned with the work half done.
+func (x *Exchange) judgeCall(answer dispatch.Answer, trouble *problem) *problem {
+	if x.call == nil || x.call.Wanted.Err() == nil {
+		return trouble
+	}
+	if answer.Body != nil {
+		answer.Body.Close()
+	}
+	if trouble == nil || trouble.mayHaveRun {
+		return callOutOfTime.afterRunning()
+	}
+	return callOutOfTime
 }
 
 // parentSpan returns the request's own traceparent, or else that of the request that made the call.

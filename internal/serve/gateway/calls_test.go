@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
 func TestACallCountsForItsBuyerWithoutNamingThem(t *testing.T) {
@@ -20,6 +22,21 @@ func TestACallCountsForItsBuyerWithoutNamingThem(t *testing.T) {
 	} {
 		if !holds {
 			t.Errorf("it is not true that %s", what)
+		}
+	}
+}
+
+func TestTheAnswerOfACallThatWasHungUpOnIsDropped(t *testing.T) {
+	wanted, giveUp := context.WithCancel(t.Context())
+	x := &Exchange{}
+	x.call = &calls.Call{Wanted: wanted}
+	if trouble := x.judgeCall(dispatch.Answer{}, nil); trouble != nil {
+		t.Errorf("a call that is wanted got %+v", trouble)
+	}
+	giveUp()
+	for outcome, mayHaveRun := range map[*problem]bool{nil: true, badResponse: true, hungUp: false} {
+		if got := x.judgeCall(dispatch.Answer{}, outcome); got == nil || got.code != callOutOfTime.code || got.mayHaveRun != mayHaveRun {
+			t.Errorf("%+v became %+v", outcome, got)
 		}
 	}
 }

@@ -55,16 +55,17 @@ type Exchange struct {
 	request fasthttp.Request
 	parsed  int // the most bytes that request has held
 
-	uri, host   string   // empty if the request is unreadable
-	unreadable  *problem // set if the header was not HTTP, or too long
-	head        bool     // the method is HEAD
-	last        bool     // the connection ends with this answer
-	length      int64    // of the request's body, or exchange.UnknownLength
-	bodyUnread  bool
-	answering   bool // some of the answer may have been sent
-	answered    bool
-	traceparent string      // if set, it replaces the client's
-	call        *calls.Call // nil for a client's request
+	uri, host      string   // empty if the request is unreadable
+	unreadable     *problem // set if the header was not HTTP, or too long
+	head           bool     // the method is HEAD
+	last           bool     // the connection ends with this answer
+	length         int64    // of the request's body, or exchange.UnknownLength
+	bodyUnread     bool
+	answering      bool // some of the answer may have been sent
+	answered       bool
+	traceparent    string      // if set, it replaces the client's
+	ownTraceparent bool        // see setTraceparent
+	call           *calls.Call // nil for a client's request
 
 	upload *upload     // nil unless the request goes on beyond encoded
 	stream *openStream // nil unless the exchange counts in room, and not in the budget

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"strconv"
 	"strings"
 	"time"
@@ -64,10 +66,14 @@ func (g *Gateway) Handle(x *Exchange) {
 }
 
 func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
-	span := f.traceClient(x)
+	rehearsed := f.mark(x, &id)
+	span := f.traceClient(x, id.Value, rehearsed)
 	defer x.account.assign(x.owner)
 	defer x.endStream()
 	answer, trouble := f.admit(x, uri, host, id)
+	if trouble = x.judgeCall(answer, trouble); trouble == nil && x.call != nil && answer.Body != nil {
+		defer context.AfterFunc(x.call.Wanted, answer.Body.Close)()
+	}
 	if span != nil {
 		span.End(outcomeOf(id.Value, answer, trouble))
 	}
@@ -162,7 +168,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	trouble := x.encode(uri, host, from, id, spec)
 	budget := spec.Deadline
 	if trouble == nil && x.call != nil {
-		budget, trouble = admitCall(x.call.Terms, budget)
+		budget, trouble = admitCall(x.call, budget)
 	} else if trouble == nil && !f.withinRateLimit(x.encoded, spec.RateLimit) {
 		x.endStream()
 		f.pause(x.hangUp.ctx, client)
@@ -199,9 +205,11 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 // encode reads the body, and leaves the request in x.encoded.
 func (x *Exchange) encode(uri, host string, from sender, id abi.Field, spec *manifest.Function) *problem {
 	b := abi.BeginRequest(x.encoded[:0], string(x.request.Header.Method()), uri, host)
-	traced := x.traceparent != ""
+	traced := x.traceparent != "" || x.ownTraceparent
 	if traced {
-		b.AddField([]byte(tracing.Header), []byte(x.traceparent))
+		if parent := cmp.Or(x.traceparent, string(x.request.Header.Peek(tracing.Header))); parent != "" {
+			b.AddField([]byte(tracing.Header), []byte(parent))
+		}
 	}
 	named := x.namedByConnection()
 	add := func(rawName, value []byte) {

@@ -9,12 +9,17 @@ import (
 // Both ways to begin a span return nil for a request that is not traced.
 
 // traceClient puts the span's context in place of the caller's.
-func (f *Function) traceClient(x *Exchange) *tracing.Span {
+func (f *Function) traceClient(x *Exchange, requestID string, rehearsed bool) *tracing.Span {
 	tracer := f.gateway.options.Tracer
 	if tracer == nil {
 		return nil
 	}
-	span := tracer.Enter(x.parentSpan(), f.spec.Load().Name)
+	var span *tracing.Span
+	if parent := x.parentSpan(); len(parent) == 0 && rehearsed {
+		span = tracer.Begin(string(f.gateway.options.Passes.traceID([]byte(requestID))), f.spec.Load().Name)
+	} else {
+		span = tracer.Enter(parent, f.spec.Load().Name)
+	}
 	if x.traceparent = ""; span != nil {
 		x.traceparent = span.Traceparent()
 	}

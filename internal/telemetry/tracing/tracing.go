@@ -88,6 +88,15 @@ func (t *Tracer) Enter(traceparent []byte, function string) *Span {
 	return t.start(traceparent, function, function)
 }
 
+// Begin is Enter for a request with no traceparent, whose trace is to have the given id, in hexadecimal.
+func (t *Tracer) Begin(traceID, function string) *Span {
+	if rand.Float64() >= t.ratio {
+		return nil
+	}
+	id, _ := trace.TraceIDFromHex(traceID) // the SDK replaces a bad one
+	return t.startIn(trace.ContextWithSpanContext(context.Background(), trace.SpanContext{}.WithTraceID(id)), function, function)
+}
+
 // Continue begins the span of a request that another node has handed over, and
 // makes itself the parent by overwriting traceparent. It returns nil if the
 // request is not sampled.
@@ -107,6 +116,10 @@ func sampled(traceparent []byte) bool {
 
 func (t *Tracer) start(traceparent []byte, name, function string) *Span {
 	parent := propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{Header: string(traceparent)})
+	return t.startIn(parent, name, function)
+}
+
+func (t *Tracer) startIn(parent context.Context, name, function string) *Span {
 	_, span := t.tracer.Start(parent, name, trace.WithSpanKind(trace.SpanKindServer), trace.WithAttributes(attribute.String("faas.name", function)))
 	return &Span{span}
 }

@@ -5,11 +5,17 @@
 //	?forward=1   passes every header on
 //	?first=URL   fetches that before the call, in the first function alone
 //	?last=URL    fetches that in the last function
+//	?copy=NAME   passes that header on, as "undefined" if it is absent
+//	?later=URL   answers without waiting for the call, and sends that URL what it got, in the first function alone
+//	?plain=1     calls without the request's context
+//	?flush=1     sends the head at once, in the last function
+//	?hang=1      sleeps for good
 //
 // AT_START, AT_END and EVERY_SECOND each hold such a query, for a call with no request.
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -48,6 +54,17 @@ func follow(ctx context.Context, rawQuery string, header http.Header) *link {
 	for name, values := range header {
 		l.Header[strings.ToLower(name)] = strings.Join(values, ", ")
 	}
+	if report := query.Get("later"); report != "" {
+		query.Del("later")
+		go func() {
+			got, _ := json.Marshal(follow(context.WithoutCancel(ctx), query.Encode(), header))
+			get(context.Background(), report+"?link="+url.QueryEscape(string(got)), http.Header{})
+		}()
+		return l
+	}
+	if query.Has("hang") {
+		time.Sleep(time.Hour)
+	}
 	if query.Has("first") {
 		get(ctx, query.Get("first"), http.Header{})
 		query.Del("first")
@@ -62,8 +79,13 @@ func follow(ctx context.Context, rawQuery string, header http.Header) *link {
 	if query.Has("loop") {
 		rest = strings.TrimPrefix(rest+","+next, ",")
 	}
-	if !query.Has("forward") {
+	if name := query.Get("copy"); name != "" {
+		header = http.Header{name: {cmp.Or(header.Get(name), "undefined")}}
+	} else if !query.Has("forward") {
 		header = http.Header{}
+	}
+	if query.Has("plain") {
+		ctx = context.Background()
 	}
 	query.Set("to", rest)
 	var err error
@@ -84,6 +106,9 @@ func init() {
 		}()
 	}
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("flush") != "" && r.FormValue("to") == "" {
+			w.(http.Flusher).Flush()
+		}
 		l := follow(r.Context(), r.URL.RawQuery, r.Header)
 		l.AtStart = atStart
 		if !sdk.IsSample(r) {

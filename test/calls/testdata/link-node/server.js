@@ -1,4 +1,4 @@
-// The same function as ../link-go, on one pool of kept connections.
+// The same function as ../link-go, but for plain, flush and hang, on one pool of kept connections.
 const http = require('node:http');
 
 const agent = new http.Agent({ keepAlive: true });
@@ -17,6 +17,12 @@ function get(address, headers, signal) {
 async function follow(rawQuery, headers, signal) {
   const query = new URLSearchParams(rawQuery);
   const link = { Name: process.env.NAME, Header: headers };
+  if (query.has('later')) {
+    const report = query.get('later');
+    query.delete('later');
+    follow(String(query), headers).then((got) => get(`${report}?link=${encodeURIComponent(JSON.stringify(got))}`, {}));
+    return link;
+  }
   try {
     if (query.has('first')) await get(query.get('first'), {}, signal);
     query.delete('first');
@@ -27,7 +33,8 @@ async function follow(rawQuery, headers, signal) {
     }
     if (query.has('loop')) rest.push(next);
     query.set('to', rest.join());
-    const answer = await get(`http://${next}.forktree.internal/?${query}`, query.has('forward') ? headers : {}, signal);
+    const copied = query.has('copy') ? { [query.get('copy')]: String(headers[query.get('copy').toLowerCase()]) } : {};
+    const answer = await get(`http://${next}.forktree.internal/?${query}`, query.has('forward') ? headers : copied, signal);
     link.Status = answer.status;
     if (answer.body) link.Next = JSON.parse(answer.body);
   } catch (error) {
