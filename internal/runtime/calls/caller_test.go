@@ -163,3 +163,9 @@ func TestASamplesCallIsPartOfAStart(t *testing.T) {
 		t.Error("a call with the sample's mark was taken for that of the client's request beside it")
 	}
 }
+
+func TestAnInstanceWithNoRequestsPassesAMarkOn(t *testing.T) {
+	if mark := newCaller().BeginCall(Clues{Proof: Rehearsed}, nil).Mark; mark != Rehearsal {
+		t.Errorf("the mark is %d", mark)
+	}
+}
