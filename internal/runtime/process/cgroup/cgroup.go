@@ -19,11 +19,7 @@ import (
 	"github.com/opencontainers/cgroups"
 	"github.com/opencontainers/cgroups/fs"
 	"github.com/opencontainers/cgroups/fs2"
-	"golang.org/x/sys/unix"
 )
-
-// A group is named for its node's process, so that those of a killed node can be told.
-const nameFormat = "forktree-%d-%s"
 
 // An instance weighs as much as one ordinary process, in either version's unit.
 const shares, weight = 1024, 100
@@ -36,6 +32,8 @@ type parent struct {
 	folders map[string]string // by controller; version 2 has one, under ""
 	// home has the files by which a thread returns to the node's groups, in version 1.
 	home []*os.File
+	// claims stay open for as long as the node runs; see claim.
+	claims []*os.File
 }
 
 var own = sync.OnceValues(func() (p *parent, err error) {
@@ -47,7 +45,14 @@ var own = sync.OnceValues(func() (p *parent, err error) {
 	if err != nil {
 		return nil, err
 	}
-	Sweep()
+	Sweep() // before the claims, since a killed node may have had this one's number
+	for _, folder := range p.folders {
+		held, err := claim(folder, os.Getpid())
+		if err != nil {
+			return nil, err
+		}
+		p.claims = append(p.claims, held)
+	}
 	trial, err := p.newGroup(1)
 	if err != nil {
 		return nil, err
@@ -83,30 +88,6 @@ func findLegacy() (*parent, error) {
 	var err error
 	p.home, err = openTasks(p.folders)
 	return p, err
-}
-
-// Sweep removes what killed nodes have left beneath this process's group. The kernel
-// removes no group that has a process.
-func Sweep() {
-	for _, controller := range controllers {
-		folder, err := ownFolder(controller)
-		if err != nil {
-			continue
-		}
-		entries, _ := os.ReadDir(folder) // making a group there will fail too, and say why
-		for _, entry := range entries {
-			var pid int
-			if _, err := fmt.Sscanf(entry.Name(), nameFormat, &pid, new(string)); err == nil && hasEnded(pid) {
-				_ = cgroups.RemovePath(filepath.Join(folder, entry.Name())) // it gives processes that are ending a moment
-			}
-		}
-	}
-}
-
-// hasEnded is also true of a process that has not been reaped yet.
-func hasEnded(pid int) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	return strings.Contains(string(status), "\nState:\tZ") || unix.Kill(pid, 0) == unix.ESRCH
 }
 
 // A Group is one instance's. A nil one stands for none, and its methods do the least that they can.

@@ -3,8 +3,10 @@ package cgroup
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,22 +74,60 @@ func TestKernelBoundsTasks(t *testing.T) {
 	}
 }
 
-func TestGroupsOfKilledNodesAreSwept(t *testing.T) {
-	g := newGroup(t, 1)
-	dead := exec.Command("sh", "-c", "true")
-	if err := dead.Run(); err != nil {
+// asNode makes the test binary a node that prints the folders of a new, empty group, and waits for its input to end.
+const asNode = "FORKTREE_TEST_CGROUP_NODE"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asNode) == "" {
+		m.Run()
+		return
+	}
+	if g, _ := New(1); g != nil {
+		_ = json.NewEncoder(os.Stdout).Encode(g.folders)
+		_, _ = io.Copy(io.Discard, os.Stdin)
+	}
+}
+
+func startNode(t *testing.T, namespaces uintptr) (folders map[string]string, kill func()) {
+	cmd := exec.Command("/proc/self/exe")
+	cmd.Env, cmd.SysProcAttr = []string{asNode + "=1"}, &syscall.SysProcAttr{Cloneflags: namespaces}
+	_, _ = cmd.StdinPipe()
+	printed, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
-	for pid, stays := range map[int]bool{dead.Process.Pid: false, 1: true} {
-		for _, folder := range g.parent.folders {
-			left := filepath.Join(folder, fmt.Sprintf(nameFormat, pid, fmt.Sprint("test", os.Getpid())))
-			if err := os.Mkdir(left, 0o755); err != nil {
-				t.Fatal(err)
-			}
-			if Sweep(); (os.Remove(left) == nil) != stays {
-				t.Errorf("%s should stay: %t", left, stays)
-			}
+	kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+	t.Cleanup(func() { kill(); Sweep() })
+	if err := json.NewDecoder(printed).Decode(&folders); err != nil || len(folders) == 0 {
+		t.Fatalf("the other node made no group: %v", err)
+	}
+	return folders, kill
+}
+
+func expectFolders(t *testing.T, folders map[string]string, there bool) {
+	t.Helper()
+	for _, folder := range folders {
+		if _, err := os.Stat(folder); (err == nil) != there {
+			t.Errorf("%s should stay: %t", folder, there)
 		}
+	}
+}
+
+func TestOnlyGroupsOfKilledNodesAreSwept(t *testing.T) {
+	for name, namespaces := range map[string]uintptr{"in one pid namespace": 0, "in two": syscall.CLONE_NEWPID} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1)
+			others, kill := startNode(t, namespaces) // which sweeps as it starts
+			Sweep()
+			expectFolders(t, g.folders, true)
+			expectFolders(t, others, true)
+			kill()
+			Sweep()
+			expectFolders(t, g.folders, true)
+			if namespaces == 0 { // a living node elsewhere may have the number 1 too
+				expectFolders(t, others, false)
+			}
+		})
 	}
 }
 
