@@ -25,6 +25,9 @@ const (
 // that it receives.
 const MaxSessionBytes = 64 << 10
 
+// ExecModeParameter is in the answer to Greet if the database's address has default_query_exec_mode. Its value is pgx's number for the mode.
+const ExecModeParameter = "forktree.query_exec_mode"
+
 // A SessionCall lets a guest speak PostgreSQL's own protocol, on a session that
 // its node has opened. A call that fails or is cancelled ends the loan.
 type SessionCall struct {

@@ -40,6 +40,9 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	if err := connectToNode(config, c.database, span); err != nil {
 		return nil, err
 	}
+	if err := chooseExecMode(ctx, config); err != nil {
+		return nil, err
+	}
 	never := stdlib.OptionShouldPing(func(context.Context, stdlib.ShouldPingParams) bool { return false }) // the node does
 	opened, err := stdlib.GetConnector(*config, never).Connect(ctx)
 	if err != nil {

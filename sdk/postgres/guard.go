@@ -11,20 +11,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/forktree/forktree/internal/abi/sqltext"
-	"github.com/forktree/forktree/sdk"
-	"github.com/forktree/forktree/sdk/internal/host"
 )
 
 var errBare = errors.New("the statement was not sent: its session would be cleaned as soon as it had run; " +
 	"run it, and what relies on it, in a transaction from BeginTx or on one Conn, or put a setting in the database's address")
-
-// identity is replaced by tests.
-var identity = func() string {
-	if host.Initialising() { // asking then would be warned of
-		return ""
-	}
-	return sdk.Identity()
-}
 
 // A guard sees each statement before pgx sends it. A tracer is the one hook that
 // pgx has there.
@@ -72,20 +62,22 @@ func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.Trace
 	return admit(ctx, conn)
 }
 
-func (guard) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData)       {}
+func (guard) TraceQueryEnd(_ context.Context, conn *pgx.Conn, query pgx.TraceQueryEndData) {
+	afterCommand(conn, query.CommandTag)
+}
+
+func (guard) TraceBatchQuery(_ context.Context, conn *pgx.Conn, query pgx.TraceBatchQueryData) {
+	afterCommand(conn, query.CommandTag)
+}
+
 func (guard) TracePrepareEnd(context.Context, *pgx.Conn, pgx.TracePrepareEndData)   {}
-func (guard) TraceBatchQuery(context.Context, *pgx.Conn, pgx.TraceBatchQueryData)   {}
 func (guard) TraceBatchEnd(context.Context, *pgx.Conn, pgx.TraceBatchEndData)       {}
 func (guard) TraceCopyFromEnd(context.Context, *pgx.Conn, pgx.TraceCopyFromEndData) {}
 
 // admit does what every kind of statement needs first, and returns ctx.
 func admit(ctx context.Context, conn *pgx.Conn) context.Context {
-	// A description from the snapshot would outlive a change to the schema, and
-	// come back with every clone.
-	if socketOf(conn).enterInstance(identity()) {
-		ended, end := context.WithCancel(ctx)
-		end()
-		_ = conn.DeallocateAll(ended) // which empties pgx's caches, and then sends nothing
+	if conn.PgConn().TxStatus() == 'I' {
+		forgetDescriptions(conn)
 	}
 	// pgx looks only at Done, and with one thread a deadline's timer can fire late.
 	if deadline, ok := ctx.Deadline(); ok && ctx.Done() != nil && !time.Now().Before(deadline) {

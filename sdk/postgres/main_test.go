@@ -27,11 +27,9 @@ var (
 	server *database.Server
 	lives  sync.Map // *life, by the name of the database that it opens
 	named  atomic.Int32
-	clones atomic.Int32
 )
 
 func TestMain(m *testing.M) {
-	identity = func() string { return fmt.Sprint(clones.Load()) }
 	endUnasked = func(database string, loan uint32) bool {
 		found, _ := lives.Load(database)
 		l := found.(*life)
@@ -69,6 +67,7 @@ type node struct {
 	t     *testing.T
 	pools *pgpool.Pools
 	fn    manifest.Function
+	more  string // for the end of the address
 }
 
 func newNode(t *testing.T, connections int) *node {
@@ -77,7 +76,8 @@ func newNode(t *testing.T, connections int) *node {
 	name := fmt.Sprint("f", named.Add(1))
 	_, err := server.Exec(t.Context(), "CREATE SCHEMA "+name+" CREATE TABLE notes (note text PRIMARY KEY)")
 	must(t, err)
-	n := &node{t: t, pools: pgpool.New("node", func(string) ([]byte, error) { return []byte(server.Address + "&search_path=" + name), nil })}
+	n := &node{t: t}
+	n.pools = pgpool.New("node", func(string) ([]byte, error) { return []byte(server.Address + "&search_path=" + name + n.more), nil })
 	n.fn = manifest.Function{
 		Name: name, Databases: []string{"db"}, DatabaseConnections: connections,
 		Timeout: 2 * time.Minute, MaxBodyBytes: 1 << 20,
@@ -115,7 +115,6 @@ func (l *life) hasSent(text string) bool {
 
 // clone keeps the guest's memory, as a snapshot does, and nothing of the node's.
 func (n *node) clone(l *life) {
-	clones.Add(1)
 	l.client.Swap(n.pools.Client(&n.fn, "r", false)).Close()
 }
 

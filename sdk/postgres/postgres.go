@@ -39,8 +39,11 @@ func init() { sql.Register(DriverName, nodeDriver{}) }
 // statement may have run.
 type Error = pgconn.PgError
 
-// mostIdle is far above package sql's own 2. An idle connection holds no session, and a new one must describe its statements again.
+// mostIdle is far above package sql's own 2. An idle connection holds no session.
 const mostIdle = 256
+
+// mostDescriptions keeps pgx's caches small, since forgetDescriptions makes them anew for most statements.
+const mostDescriptions = 8
 
 // Open returns the database that the manifest lists under that name.
 func Open(database string) *sql.DB {
@@ -71,8 +74,8 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 	config.MinConns, config.MinIdleConns, config.MaxConnLifetime, config.MaxConnIdleTime = 0, 0, 0, math.MaxInt64
 
 	own := *config
-	if own.BeforeConnect != nil {
-		config.BeforeConnect = func(ctx context.Context, c *pgx.ConnConfig) error {
+	config.BeforeConnect = func(ctx context.Context, c *pgx.ConnConfig) error {
+		if own.BeforeConnect != nil {
 			before := c.Config
 			if err := own.BeforeConnect(ctx, c); err != nil {
 				return err
@@ -80,8 +83,11 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 			if c.Host != before.Host || c.Port != before.Port || c.User != before.User || c.Database != before.Database {
 				return errors.New("the node opens the connections, so BeforeConnect cannot change the address that the secret " + database + " holds")
 			}
-			return connectToNode(c, database, span)
+			if err := connectToNode(c, database, span); err != nil {
+				return err
+			}
 		}
+		return chooseExecMode(ctx, c)
 	}
 	config.AfterConnect = nil
 	config.PrepareConn = func(ctx context.Context, conn *pgx.Conn) (bool, error) {
@@ -127,11 +133,8 @@ func connectToNode(config *pgx.ConnConfig, database string, span lifespan) error
 	config.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
 		return &pgconn.DeadlineContextWatcherHandler{Conn: conn.Conn()}
 	}
-	// A prepared statement would be gone from the next session, so only its
-	// description is cached.
-	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
-		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	}
+	config.StatementCacheCapacity = min(config.StatementCacheCapacity, mostDescriptions)
+	config.DescriptionCacheCapacity = min(max(config.DescriptionCacheCapacity, 1), mostDescriptions)
 	if config.Tracer == nil {
 		config.Tracer = guard{}
 	} else {

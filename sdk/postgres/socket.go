@@ -22,7 +22,7 @@ var (
 	callNode = host.Call
 	// endUnasked reports false before a snapshot, where the node has a say.
 	endUnasked = func(_ string, loan uint32) bool {
-		if identity() == "" {
+		if host.Initialising() {
 			return false
 		}
 		host.GiveBack(loan)
@@ -54,7 +54,6 @@ type socket struct {
 	mu        sync.Mutex
 	changed   sync.Cond
 	greeted   bool
-	instance  string   // in which it was last used
 	loan      uint32   // 0 while it holds no session
 	open      abi.Step // of the open calls together
 	unread    []byte
@@ -185,22 +184,17 @@ func (s *socket) fail(err error) {
 	s.err = cmp.Or(s.err, err)
 }
 
-// enterInstance reports whether an idle socket was last used in another instance, before a snapshot.
-func (s *socket) enterInstance(instance string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.loan != 0 || s.instance == instance {
-		return false
-	}
-	s.instance = instance
-	return true
-}
-
 // useOnce makes giveBack refuse.
 func (s *socket) useOnce() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.singleUse = true
+}
+
+func (s *socket) isSingleUse() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.singleUse
 }
 
 // isSound reports whether nothing that has happened on it is a reason to close it.

@@ -2,6 +2,7 @@ package pgpool
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -9,10 +10,12 @@ import (
 	"os"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
@@ -31,7 +34,8 @@ type session struct {
 	*pgconn.PgConn
 	address  string // the secret's value that it was made from
 	opened   time.Time
-	lifespan lifespan // as the address has it
+	lifespan lifespan          // as the address has it
+	execMode pgx.QueryExecMode // likewise
 	greeting []byte
 	// limited says that the node's limit on an idle transaction holds, since the server has none of its own.
 	limited bool
@@ -53,6 +57,9 @@ var reportedParameters = []string{
 func connect(database, address, application string, idleLimit time.Duration) (*session, error) {
 	// Unlike pgconn's parser, this one keeps options such as pool_max_conns from the server.
 	parsed, err := pgxpool.ParseConfig(address)
+	if unread, ok := errors.AsType[*os.PathError](err); ok {
+		return nil, fmt.Errorf("this node cannot read a file that the secret %s names, such as its sslrootcert: %v", database, unread.Err)
+	}
 	if err != nil { // which quotes the address
 		return nil, fmt.Errorf("the secret %s is not an address such as postgres://user:password@host/database; set it again", database)
 	}
@@ -73,6 +80,7 @@ func connect(database, address, application string, idleLimit time.Duration) (*s
 		return rawio.Wrap(conn.(rawio.Socket)), nil
 	}
 	s := &session{address: address, opened: time.Now(), lifespan: lifespan{parsed.MaxConnLifetime, parsed.MaxConnIdleTime}}
+	s.execMode = parsed.ConnConfig.DefaultQueryExecMode
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		s.PgConn = conn
 		return s.setUp(ctx, idleLimit)
@@ -89,6 +97,9 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 		if value := s.ParameterStatus(name); value != "" {
 			s.greeting, _ = (&pgproto3.ParameterStatus{Name: name, Value: value}).Encode(s.greeting)
 		}
+	}
+	if s.execMode != pgx.QueryExecModeCacheStatement {
+		s.greeting, _ = (&pgproto3.ParameterStatus{Name: abi.ExecModeParameter, Value: fmt.Sprint(int(s.execMode))}).Encode(s.greeting)
 	}
 	s.greeting, _ = (&pgproto3.ReadyForQuery{TxStatus: outsideTx}).Encode(s.greeting)
 
@@ -220,6 +231,20 @@ func withoutAddress(err error) string {
 	}
 	if _, ok := errors.AsType[*net.DNSError](err); ok {
 		return "its host's name was not found"
+	}
+	if _, ok := errors.AsType[x509.HostnameError](err); ok {
+		return "its certificate is for another name"
+	}
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+		return "its certificate is from an unknown authority"
+	}
+	if _, ok := errors.AsType[x509.CertificateInvalidError](err); ok {
+		return "its certificate has expired or is not valid"
+	}
+	for _, role := range []error{pgconn.ErrReadOnlyConnection, pgconn.ErrReadWriteConnection, pgconn.ErrPrimaryConnection, pgconn.ErrStandbyConnection} {
+		if errors.Is(err, role) {
+			return "no host has the role that target_session_attrs asks for (" + role.Error() + ")"
+		}
 	}
 	if pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded) {
 		return "no answer in time"
