@@ -78,6 +78,16 @@ func TestOwnGeneratorsDifferInEachCloneWhateverTheirSeed(t *testing.T) {
 	}
 }
 
+func TestBytesLeftOverFromAReadAtStartUpReachNoClone(t *testing.T) {
+	s := unruly(t)
+	first, second := strings.Fields(get(t, s.clone(t), "/leftovers")), strings.Fields(get(t, s.clone(t), "/leftovers"))
+	for i, reader := range []string{"rand.Read", "a Rand with the program's source", "a Rand that has drawn since"} {
+		if first[i] == second[i] {
+			t.Errorf("%s gave %s in two clones", reader, first[i])
+		}
+	}
+}
+
 func TestClocksNeverGoBack(t *testing.T) {
 	fn, module := wasmtest.Unruly(t)
 	began := time.Now()

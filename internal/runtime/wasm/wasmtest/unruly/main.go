@@ -4,7 +4,7 @@
 //	/trap  /exit  /hog (memory)  /recurse  /flood (the log)
 //	/forge (the platform's headers; its body shows the request's)
 //
-// These report or act: /random, /generators, /quote, /clock, /self, /process, /pool, /memory, /garbage?kb=N,
+// These report or act: /random, /generators, /leftovers, /quote, /clock, /self, /process, /pool, /memory, /garbage?kb=N,
 // /paced-garbage?kb=N, /hoard?kb=N, /count, /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
 // /stream?type=T&n=N and /file. Any other path echoes the request.
@@ -115,6 +115,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		for _, generator := range generators {
 			fmt.Fprintln(w, generator.Uint64())
 		}
+	case "leftovers":
+		leftovers(w, r)
 	case "quote":
 		quote(w, r)
 	case "clock":
