@@ -227,6 +227,7 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	hostname := newHostname(in.fn.Name)
 	env := environment(in.fn, t.container, given, hostname)
 	env[warmupVariable] = warden.ReplicaWarmup
+	prepend(env, "RUBYOPT", reseed.RubyPeer(reseed.EchoDir), " ")
 	if t.echoes {
 		prepend(env, "NODE_OPTIONS", reseed.NodeEcho, " ")
 		prepend(env, "JAVA_TOOL_OPTIONS", reseed.JavaEcho, " ")
@@ -344,7 +345,7 @@ func (t *replicaTemplate) furnish(fn manifest.Function, memory io.ReaderAt) (err
 	}
 	// A cloned function's code also has its checkpoint, its parent's files and the agents.
 	err = errors.Join(root.RemoveAll(criu.Images), root.RemoveAll(reseed.Dir), t.jail.NameUser(t.container.accountOr(fn)))
-	err = errors.Join(err, reseed.InstallEcho(root))
+	err = errors.Join(err, reseed.InstallEcho(root), reseed.InstallPeer(root))
 	for _, name := range slices.Sorted(maps.Keys(warden.Identity{}.Files())) { // each cell mounts its own on these
 		err = errors.Join(err, writeForAll(root, name, nil))
 	}

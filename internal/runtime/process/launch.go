@@ -90,6 +90,7 @@ func forCloning(root *os.Root, fn manifest.Function, env map[string]string) erro
 	env[warmupVariable] = "/" + warmupPath
 	prepend(env, "GODEBUG", "multipathtcp=0", ",") // CRIU cannot save Go's multipath sockets
 	prepend(env, "JAVA_TOOL_OPTIONS", parentJVMOptions, " ")
+	prepend(env, "RUBYOPT", reseed.RubyPeer(reseed.Dir), " ")
 	return errors.Join(
 		writeForAll(root, hostsPath, egress.HostsFile(egress.Routes(fn.ReachableHosts()))), writeForAll(root, warmupPath, nil),
 		reseed.Install(root, env),

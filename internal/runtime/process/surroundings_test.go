@@ -163,6 +163,10 @@ end`}
 	fn.Sample.Body = ""
 	s := warm(t, fn, artifact)
 	expect(t, s.clone(s.whole()), "", "203.0.113.9")
+	expect(t, s.replica(s.whole()), "", "203.0.113.9")
+	fn.Env["FORKTREE_KEEP_ALIVE"] = "off"
+	s = packaged(t, fn, artifact)
+	expect(t, s.replica(s.whole()), "", "203.0.113.9")
 }
 
 func TestFilesOfAnImageHaveInodeNumbersThatAFloatTellsApart(t *testing.T) {

@@ -1,5 +1,7 @@
 # Loaded first by every Ruby process. It has the shared generator, and each Random, seed itself
 # again at its first draw in a clone, unless the clone has seeded it itself.
+require_relative 'peer'
+
 module Forktree
   WARMUP = '/etc/forktree-warmup'.freeze
 
@@ -46,14 +48,31 @@ module Forktree
   end
   Object.include before(seeding, :srand).tap { |m| m.send(:private, :srand) }
   Object.include before('Forktree.renew_shared', :rand).tap { |m| m.send(:private, :rand) }
-  Array.prepend before('Forktree.renew_shared; own = args.last.is_a?(Hash) && args.last[:random]; own.send(:forktree_renew) if own.is_a?(Random)', :sample, :shuffle, :shuffle!)
+  own = 'args.last[:random] = args.last[:random].send(:forktree_renewed) if args.last.is_a?(Hash) && args.last[:random].is_a?(Random)'
+  Array.prepend before("Forktree.renew_shared; #{own}", :sample, :shuffle, :shuffle!)
   Random.prepend before('@forktree = Forktree.parent?', :initialize)
-  Random.prepend before('forktree_renew', :rand, :bytes, :random_number)
+  Random.prepend before('own = forktree_renewed; return own.send(__method__, *args) unless own.equal?(self)', :rand, :bytes, :random_number, :seed)
+  Random.prepend(Module.new do
+    private def marshal_load(state)
+      super.tap { @forktree = Forktree.parent? }
+    end
+  end)
+
+  # For each frozen Random of the snapshot, the one that draws in its place.
+  STAND_INS = {}.compare_by_identity
 end
 
 class Random
-  private def forktree_renew
-    @forktree = Forktree.renew(@forktree) { initialize_copy(Random.new) } if instance_variable_defined?(:@forktree) && @forktree && !frozen?
+  # Returns the generator to draw from. A frozen one still draws, but takes no new state.
+  private def forktree_renewed
+    return self unless instance_variable_defined?(:@forktree) && @forktree
+
+    if frozen?
+      Forktree.renew(true) { return Forktree::STAND_INS[self] ||= Random.new }
+    else
+      @forktree = Forktree.renew(true) { Random.instance_method(:initialize).bind(self).call }
+    end
+    self
   end
 end
 
@@ -91,9 +110,6 @@ module Forktree::ObjectIds
   end
 end
 
-# Rack and Rails believe X-Forwarded-For from loopback and from private addresses. The node's
-# address, jail.Peer, is neither, so they would take all clients for one.
-peer = '169.254.7.1'
 name_of = Module.instance_method(:name)
 TracePoint.new(:end) do |event|
   defined = event.self
@@ -104,11 +120,5 @@ TracePoint.new(:end) do |event|
     defined.prepend Forktree::MongoSession
   when 'BSON::ObjectId::Generator'
     defined.prepend Forktree::ObjectIds
-  when 'Rack::Request'
-    trusts = defined.respond_to?(:ip_filter) && defined.ip_filter
-    defined.ip_filter = ->(ip) { ip == peer || trusts.call(ip) } if trusts
-  when 'ActionDispatch::RemoteIp'
-    proxies = defined.const_defined?(:TRUSTED_PROXIES, false) && defined::TRUSTED_PROXIES
-    proxies << IPAddr.new(peer) if proxies.is_a?(Array) && !proxies.frozen?
   end
 end.enable

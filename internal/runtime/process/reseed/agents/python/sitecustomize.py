@@ -101,23 +101,40 @@ def _watch_generators():
 
 
 def _watch_numpy(module, note_seed, is_due):
-    """Wraps the module's own functions, and what default_rng returns. The classes are written in C."""
+    """Covers the shared generator, what default_rng returns, and copies of a Generator. The classes are
+    written in C, but every way to draw takes the bit generator's lock, whose class can be replaced."""
     import functools
-    import types
+    import importlib
+    import threading
+    from typing import Any, Callable
 
-    def guarded(draw, renew):
-        @functools.wraps(draw)
-        def guard(*args, **kwargs):
-            renew(*args[:1])
-            return draw(*args, **kwargs)
+    class RenewingLock:
+        _forktree_generation = None  # until it is armed
 
-        return guard
+        def __init__(self) -> None:
+            self.held = threading.RLock()
 
-    shared, origin = module.mtrand._rand, types.SimpleNamespace()
-    note_seed(origin, False)
-    for name, draw in list(vars(module).items()):
-        if getattr(draw, "__self__", None) is shared and name not in ("seed", "set_state"):
-            setattr(module, name, guarded(draw, lambda *_: is_due(origin) and shared.seed()))
+        def arm(self, renew: Callable[[], None], chosen: bool) -> None:
+            self.renew = renew
+            note_seed(self, chosen)
+
+        def acquire(self, blocking: bool = True, timeout: float = -1) -> bool:
+            got = self.held.acquire(blocking, timeout)
+            if got and is_due(self):
+                self.renew()
+            return got
+
+        def release(self, *_: object) -> None:
+            self.held.release()
+
+        __enter__, __exit__ = acquire, release
+
+    makers = importlib.import_module(module.BitGenerator.__module__)
+    makers.Lock = makers.RLock = RenewingLock  # versions differ in which they call
+    shared = module.mtrand._rand
+    shared.__init__()
+    origin = shared._bit_generator.lock
+    origin.arm(shared.seed, False)
 
     @functools.wraps(shared.seed)
     def seed(seed=None):
@@ -126,29 +143,54 @@ def _watch_numpy(module, note_seed, is_due):
 
     @functools.wraps(shared.set_state)
     def set_state(state):
-        shared.set_state(state)
         note_seed(origin, True)
+        shared.set_state(state)
 
-    module.seed, module.set_state = seed, set_state
+    @functools.wraps(shared.get_state)
+    def get_state(legacy: bool = True) -> Any:
+        with origin:
+            return shared.get_state(legacy)
 
-    def renew(self):
-        if is_due(self):
-            self.bit_generator.state = type(self.bit_generator)().state
+    module.seed, module.set_state, module.get_state = seed, set_state, get_state
 
     plain, make = module.Generator, module.default_rng
-    methods = {name: guarded(draw, renew) for name, draw in vars(plain).items() if callable(draw) and name[0] != "_"}
-    watched = type("Generator", (plain,), {**methods, "__module__": plain.__module__, "_forktree_generation": None})
+    bits_of = plain.bit_generator.__get__
+
+    def locked(read: Callable[..., Any]) -> Callable[..., Any]:
+        def method(self: Any, *args: Any, **kwargs: Any) -> Any:
+            with bits_of(self).lock:
+                pass
+            return read(self, *args, **kwargs)
+
+        return method
+
+    # These reach the state without a draw.
+    readers = {name: locked(getattr(plain, name)) for name in ("__reduce__", "spawn") if hasattr(plain, name)}
+    watched = type("Generator", (plain,), {**readers, "bit_generator": property(locked(bits_of)), "__module__": plain.__module__})
+
+    def watch(bits: Any, chosen: bool) -> Any:
+        def renew() -> None:
+            bits.state = type(bits)().state
+            if isinstance(bits._seed_seq, module.SeedSequence):  # from which it spawns
+                bits._seed_seq.__init__()
+
+        if isinstance(bits.lock, RenewingLock) and not bits.lock._forktree_generation:
+            bits.lock.arm(renew, chosen)
+        return watched(bits)
 
     @functools.wraps(make)
     def default_rng(seed=None):
         made = make(seed)
-        if made is seed:
-            return made
-        made = watched(made.bit_generator)
-        note_seed(made, seed is not None)
-        return made
+        return made if made is seed else watch(made.bit_generator, seed is not None)
 
-    module.default_rng = default_rng
+    pickling = importlib.import_module("numpy.random._pickle")
+    remake = pickling.__generator_ctor
+
+    @functools.wraps(remake)
+    def remake_watched(*args: Any, **kwargs: Any) -> Any:
+        return watch(remake(*args, **kwargs).bit_generator, True)
+
+    module.default_rng, pickling.__generator_ctor = default_rng, remake_watched
 
 
 def _watch_object_ids(module, note_seed, is_due):
