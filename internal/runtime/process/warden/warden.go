@@ -55,8 +55,9 @@ type Order struct {
 	// Resume starts no program, but lets every stopped process go on.
 	Resume bool
 	// Terminate starts no program, but sends the server's first process SIGTERM.
-	// What outlives that process gets SIGTERM in turn, and the warden waits for it.
+	// What outlives that process gets SIGTERM as a termination says, and the warden waits for it.
 	Terminate bool
+	Serving   []int // with Terminate, the processes that listen on the function's port
 	// Inspect starts no program, but asks for Reply.Held.
 	Inspect bool
 	// Measure starts no program, but asks for Reply.Usage.
@@ -172,8 +173,8 @@ func run(replies *json.Encoder) error {
 	go reap(exits, started)
 	tool, serverPID := 0, first.Restores // the node waits for the tool to end
 	var server *exit
-	terminating := false
-	for ticks := time.Tick(watchPeriod); server == nil || tool != 0 || terminating && unix.Kill(-1, 0) == nil; {
+	var ending *termination
+	for ticks := time.Tick(watchPeriod); server == nil || tool != 0 || ending != nil && unix.Kill(-1, 0) == nil; {
 		var err error
 		select {
 		case order := <-next:
@@ -209,7 +210,8 @@ func run(replies *json.Encoder) error {
 				break
 			}
 			if order.Terminate {
-				terminating, err = true, errors.Join(unix.Kill(serverPID, cmp.Or(first.StopSignal, unix.SIGTERM)), replies.Encode(Reply{}))
+				ending = newTermination(order.Serving)
+				err = errors.Join(unix.Kill(serverPID, cmp.Or(first.StopSignal, unix.SIGTERM)), replies.Encode(Reply{}))
 				break
 			}
 			var pid int
@@ -230,9 +232,7 @@ func run(replies *json.Encoder) error {
 			}
 		case e := <-exits:
 			if e.pid == serverPID {
-				if server = &e; terminating {
-					_ = unix.Kill(-1, unix.SIGTERM) // a shell does not pass it on; there may be nobody
-				}
+				server = &e
 			} else if e.pid == tool && e.status == 0 {
 				tool, err = 0, replies.Encode(Reply{})
 			} else if e.pid == tool {
@@ -246,6 +246,9 @@ func run(replies *json.Encoder) error {
 		}
 		if err != nil {
 			return err
+		}
+		if server != nil && ending != nil {
+			ending.advance()
 		}
 	}
 	return fmt.Errorf("the server %v", server)

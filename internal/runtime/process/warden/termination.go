@@ -1,0 +1,61 @@
+package warden
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A termination passes SIGTERM on after the server's first process has ended, since a shell does not.
+//
+// A process that has a parent is left to that parent, which may still need it. The others are
+// signalled once each: first those that serve or are above one that does, and when all of those
+// have ended, the rest, such as a proxy beside the server or the reader of its log.
+type termination struct{ serving, signalled map[int]bool }
+
+func newTermination(listeners []int) *termination {
+	t := &termination{serving: map[int]bool{}, signalled: map[int]bool{}}
+	for _, pid := range listeners {
+		for ; pid > 1; pid = parentOf(pid) {
+			t.serving[pid] = true
+		}
+	}
+	return t
+}
+
+// advance is for whenever a process may have lost its parent.
+func (t *termination) advance() {
+	due := orphans()
+	if serving := slices.DeleteFunc(slices.Clone(due), func(pid int) bool { return !t.serving[pid] }); len(serving) > 0 {
+		due = serving
+	}
+	for _, pid := range due {
+		if !t.signalled[pid] {
+			t.signalled[pid] = true
+			_ = unix.Kill(pid, unix.SIGTERM) // it may just have ended
+		}
+	}
+}
+
+// orphans returns the warden's children.
+func orphans() (pids []int) {
+	entries, _ := os.ReadDir("/proc") // which the warden has mounted
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && parentOf(pid) == 1 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// parentOf returns 0 for a process that has been reaped.
+func parentOf(pid int) (parent int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "\nPPid:")
+	_, _ = fmt.Sscan(rest, &parent)
+	return parent
+}
