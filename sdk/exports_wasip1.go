@@ -77,16 +77,11 @@ func serve() { host.Serve(&requests) }
 
 //go:wasmexport forktree_finish
 func finish(graceMillis, isLast uint32) {
-	if requests.open > 0 { // they have run past their timeout
-		for lane := range requests.lanes {
-			requests.HangUp(lane)
-		}
-		if requests.beganAlone {
-			return
-		}
+	for lane := range requests.lanes { // nobody waits for the handlers that are left
+		requests.HangUp(lane)
 	}
 	grace = fromMillis(graceMillis)
-	finished := finishWork(grace)
+	finished := !requests.onlyRunaways() && finishWork(grace) && requests.open+requests.cutOff == 0
 	if isLast == 0 {
 		return
 	}

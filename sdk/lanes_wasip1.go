@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"slices"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
@@ -12,6 +13,7 @@ import (
 type server struct {
 	lanes      []*lane // as many as have been needed at once
 	open       int
+	cutOff     int  // handlers that were interrupted as the instance stopped
 	beganAlone bool // there was no other work when the latest request began
 	begun      bool // it has had a request since the init functions, or since the AfterClone hooks
 }
@@ -26,6 +28,7 @@ type lane struct {
 	request, response []byte
 	ctx               context.Context    // of the open request
 	cancel            context.CancelFunc // nil if there is none
+	interrupted       bool
 }
 
 // mostKeptBytes bounds each buffer that a lane other than the first keeps between requests.
@@ -41,7 +44,7 @@ func (s *server) Begin(number int, size uint32) {
 		go l.serve()
 	}
 	l := s.lanes[number]
-	l.request = host.Take(l.request, size)
+	l.request, l.interrupted = host.Take(l.request, size), false
 	l.ctx, l.cancel = context.WithCancel(baseContext)
 	l.begun <- struct{}{}
 }
@@ -50,6 +53,18 @@ func (s *server) HangUp(number int) {
 	if cancel := s.lanes[number].cancel; cancel != nil {
 		go cancel() // it takes locks, which a pinned goroutine must not wait for
 	}
+}
+
+func (s *server) Interrupt(number int) {
+	if l := s.lanes[number]; l.cancel != nil {
+		l.interrupted = true
+		host.Interrupt(l.goroutine)
+	}
+}
+
+// onlyRunaways reports whether all the work that is left is that of handlers which have had their grace.
+func (s *server) onlyRunaways() bool {
+	return s.open > 0 && s.beganAlone && !slices.ContainsFunc(s.lanes, func(l *lane) bool { return l.cancel != nil && !l.interrupted })
 }
 
 // handledID returns the id of the request whose handler is the calling goroutine, or nil.

@@ -25,7 +25,7 @@ type EventKind uint32
 const (
 	EventNone    EventKind = iota // the time is up
 	EventRequest                  // lane, size
-	EventHangUp                   // lane: the client of its request has gone
+	EventHangUp                   // lane: the client of its request has gone. With a size, its grace is over too
 	EventAnswer                   // call, size
 	EventFailure                  // call, size: why the call has no answer, as text
 	EventReturn                   // forktree_serve is to return

@@ -3,9 +3,12 @@ package wasm
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"time"
 
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -31,7 +34,7 @@ func (in *instance) stop(cause error) {
 				return
 			}
 			patience := in.fn.Grace
-			if in.line.isStuck() {
+			if cause == runtime.ErrTimeout { // it has been waited for already
 				patience = 0
 			}
 			in.turn.Lock()
@@ -41,7 +44,13 @@ func (in *instance) stop(cause error) {
 	})
 }
 
-func (in *instance) CutOff() string { return *cmp.Or(in.cutOff.Load(), new("")) }
+func (in *instance) CutOff() string {
+	work := *cmp.Or(in.cutOff.Load(), new(""))
+	if handlers := in.line.interrupted.Load(); handlers > 0 {
+		work = strings.TrimPrefix(fmt.Sprintf("%s, %d x handler that was interrupted earlier", work, handlers), ", ")
+	}
+	return work
+}
 
 // finish has the instance end by itself. A guest that computes gets patience to take the order. The caller holds the turn.
 func (in *instance) finish(patience time.Duration, cause error) {

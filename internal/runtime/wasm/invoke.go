@@ -72,7 +72,7 @@ func (in *instance) run(ctx context.Context, dst, encoded []byte, patience, time
 			return r, nil
 		case <-clientGone:
 			clientGone = nil
-			in.hangUp(r)
+			in.notify(r, wire.HangUp)
 		case <-timer.C:
 			again, overdue := in.line.review(r, patience, timeout)
 			if overdue {
@@ -110,12 +110,12 @@ func (in *instance) post(ctx context.Context, dst, encoded []byte, patience, tim
 	return r, nil
 }
 
-// hangUp tells the guest that nobody wants a request's answer. It does not wait for a worker that reads nothing.
-func (in *instance) hangUp(r *request) {
+// notify sends the guest a notice about a request. It does not wait for a worker that reads nothing.
+func (in *instance) notify(r *request, notice wire.Kind) {
 	go func() {
 		select {
 		case in.traffic.sending <- struct{}{}:
-			in.traffic.sendInTurn(wire.HangUp, uint64(r.ticket), nil)
+			in.traffic.sendInTurn(notice, uint64(r.ticket), nil)
 		case <-r.done:
 		}
 	}()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ var (
 
 // A line holds an instance's open requests: one in each lane, and one more that follows, for the first lane to become free.
 type line struct {
+	interrupted, hangsInARow atomic.Int64 // handlers, in all and since a request was last answered
+
 	mu       sync.Mutex
 	claims   *wire.Claims
 	places   []*request // one more than there are lanes
@@ -30,7 +33,6 @@ type line struct {
 	follower *request
 	joined   uint64        // requests so far, which numbers their tickets
 	overdue  int           // open requests for which nobody waits
-	stalled  bool          // the worker has left a request untaken for its whole timeout
 	refusal  error         // why no more may join
 	drained  chan struct{} // closed once there is a refusal, and nobody waits for a request
 }
@@ -116,6 +118,7 @@ func (l *line) makeOverdue(r *request) {
 	r.overdue, r.response = true, nil
 	if r.unwanted != nil {
 		close(r.unwanted)
+		l.hangsInARow.Store(0) // it has begun its answer
 	}
 	l.overdue++
 	l.noteIfDrained()
@@ -131,6 +134,7 @@ func (l *line) answer(ticket wire.Ticket, response []byte) error {
 	}
 	if !r.overdue {
 		r.response = append(r.response, response...)
+		l.hangsInARow.Store(0)
 	}
 	l.end(r, nil)
 	return nil
@@ -153,7 +157,6 @@ func (l *line) review(r *request, patience, timeout time.Duration) (again time.D
 	case waited < timeout:
 		return timeout - waited, false
 	case !r.alone && l.claims.Take(r.ticket):
-		l.stalled = true
 		l.end(r, errStalled)
 	default:
 		l.makeOverdue(r)
@@ -174,13 +177,6 @@ func (l *line) refuse() {
 	}
 	l.refusal = errEnding
 	l.noteIfDrained()
-}
-
-// isStuck reports whether the worker has been given up on for some request.
-func (l *line) isStuck() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.overdue > 0 || l.stalled
 }
 
 // close fails all open requests, for a worker from which nothing more will be heard.

@@ -3,13 +3,15 @@ package wasm_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/sys/poll"
-	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func timeOut(t *testing.T, clone runtime.Instance, uri string) *runtime.Overdue {
@@ -58,7 +60,7 @@ func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 	r, log := loggedRuntime(t)
 	s := newUpstream(t).subject(t, "basket of a great age")
 	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
-	for _, uri := range []string{"/sleep?ms=3600000", "/spin"} {
+	for _, uri := range []string{"/hang?on=cond", "/spin"} {
 		clone := startOn(t, r, s.spec())
 		<-timeOut(t, clone, uri).Over
 		if !poll.Closed(clone.Retiring()) {
@@ -71,14 +73,13 @@ func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 
 func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J60")
 	s := newUpstream(t).subject(t, "basket of a great age")
 	s.fn.Timeout, s.fn.Grace = 5*time.Second, time.Second
 	clone := s.clone(t)
 	get(t, clone, "/basket?buyer=ann")
 	timeOut(t, clone, "/sleep?ms=3600000")
 	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
-		bug.Errorf("the buyer is no longer waiting to be sent")
+		t.Error("the buyer is no longer waiting to be sent")
 	}
 }
 
@@ -89,7 +90,7 @@ func TestBufferIsFlushedAfterARequestThatNeverReturns(t *testing.T) {
 	s.fn.Timeout, s.fn.Grace = 5*time.Second, 5*time.Second
 	clone := s.clone(t)
 	want := placeOrders(t, clone, 3)
-	timeOut(t, clone, "/sleep?ms=3600000")
+	timeOut(t, clone, "/hang?on=cond")
 	awaitGone(t, clone)
 	if !slices.Equal(u.takeBuyers(), want) {
 		t.Error("the upstream did not hear of every buyer")
@@ -102,4 +103,70 @@ func TestStopDoesNotWaitForARequestThatTimedOut(t *testing.T) {
 	clone := s.clone(t)
 	timeOut(t, clone, "/sleep?ms=3600000")
 	stop(t, clone)
+}
+
+// overrun sends a request that times out at once, and returns what is closed when its lane is free again.
+func overrun(t *testing.T, clone runtime.Instance, uri string) <-chan struct{} {
+	t.Helper()
+	err := wasm.Overrun(clone, abi.AppendRequest(nil, "GET", uri, "test", nil, nil), time.Millisecond)
+	overdue, ok := errors.AsType[*runtime.Overdue](err)
+	if !ok {
+		t.Fatalf("GET %s gave %v", uri, err)
+	}
+	return overdue.Over
+}
+
+func TestHandlerThatHangsIsInterruptedAlone(t *testing.T) {
+	t.Parallel()
+	u := newUpstream(t)
+	s := u.subject(t, "")
+	s.fn.Grace = 50 * time.Millisecond
+	clone := s.clone(t)
+	kinds := strings.Fields("sleep timer nothing send receive select lock crowded-lock group call")
+	for _, kind := range kinds {
+		<-overrun(t, clone, "/hang?on="+kind+"&url="+u.URL+"/poll")
+		get(t, clone, "/basket?buyer="+kind) // which needs the lock that the handler had
+		get(t, clone, "/collect-now")
+	}
+	get(t, clone, "/let-go")
+	if kept, cutOff := get(t, clone, "/in-basket"), stop(t, clone); kept != "10" || !strings.Contains(cutOff, "10 x handler") {
+		t.Errorf("it kept %s buyers of %d, and said that %q was cut off", kept, len(kinds), cutOff)
+	}
+}
+
+func TestInstanceWhoseHandlersAllHangIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := newUpstream(t).subject(t, "")
+	s.fn.Grace = 50 * time.Millisecond
+	clone := s.clone(t)
+	for range 4 {
+		<-overrun(t, clone, "/hang?on=lock")
+	}
+	if !poll.Closed(clone.Retiring()) {
+		t.Error("it did not ask to be replaced")
+	}
+}
+
+func TestFlushHookGetsTheLockOfAHandlerThatHangs(t *testing.T) {
+	t.Parallel()
+	u := newUpstream(t)
+	s := u.subject(t, "basket that a hook sends")
+	s.fn.Concurrency = 2
+	clone := s.clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	overrun(t, clone, "/hang?on=sleep")
+	get(t, clone, "/sleep?ms=1") // by when the other has begun
+	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, []string{"ann"}) || !strings.Contains(cutOff, "1 x handler") {
+		t.Errorf("the upstream heard of %q, and %q was cut off", got, cutOff)
+	}
+}
+
+func TestHandlerThatWorksAfterItsAnswerGetsTheGrace(t *testing.T) {
+	t.Parallel()
+	u := newUpstream(t)
+	clone := u.subject(t, "").clone(t)
+	openStream(t, clone, "/parts?url="+u.URL+"/receipt").Close()
+	if cutOff, calls := stop(t, clone), u.take(); !slices.Equal(calls, []string{"/receipt"}) || cutOff != "" {
+		t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
+	}
 }

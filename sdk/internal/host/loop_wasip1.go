@@ -67,6 +67,8 @@ type Server interface {
 	// Begin must Take the request.
 	Begin(lane int, size uint32)
 	HangUp(lane int)
+	// Interrupt follows HangUp, for a handler that has had its grace.
+	Interrupt(lane int)
 }
 
 var (
@@ -153,7 +155,9 @@ func handleEvent(until int64) bool {
 	case hostcall.EventRequest:
 		server.Begin(int(event.number), event.size)
 	case hostcall.EventHangUp:
-		server.HangUp(int(event.number))
+		if server.HangUp(int(event.number)); event.size > 0 {
+			server.Interrupt(int(event.number))
+		}
 	case hostcall.EventAnswer:
 		deliver(event.number, reply{answer: Take(nil, event.size)})
 	case hostcall.EventFailure:

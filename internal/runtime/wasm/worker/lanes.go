@@ -37,27 +37,41 @@ func (w *worker) takeRequest() (lane int, ok bool) {
 		w.lanes[lane], w.input = next.ticket, next.bytes
 		w.open++
 		if next.hungUp {
-			w.hangUps = append(w.hangUps, next.ticket)
+			w.hangUps = append(w.hangUps, hangUp{ticket: next.ticket})
 		}
 		return lane, true
 	}
 	return 0, false
 }
 
+type hangUp struct {
+	ticket wire.Ticket
+	final  bool // the handler is to be interrupted
+}
+
+func (w *worker) noteInterrupt(ticket wire.Ticket) {
+	if slices.Contains(w.lanes, ticket) {
+		w.hangUps = append(w.hangUps, hangUp{ticket, true})
+	}
+}
+
 func (w *worker) noteHangUp(ticket wire.Ticket) {
 	if at := slices.IndexFunc(w.queue, func(r request) bool { return r.ticket == ticket }); at >= 0 {
 		w.queue[at].hungUp = true
 	} else if slices.Contains(w.lanes, ticket) {
-		w.hangUps = append(w.hangUps, ticket)
+		w.hangUps = append(w.hangUps, hangUp{ticket: ticket})
 	}
 }
 
-// takeHangUp returns a lane whose client has gone.
+// takeHangUp returns a lane whose client has gone, and leaves the event's bytes in w.input.
 func (w *worker) takeHangUp() (lane int, ok bool) {
 	if len(w.hangUps) == 0 {
 		return 0, false
 	}
-	lane = slices.Index(w.lanes, w.hangUps[0])
+	lane = slices.Index(w.lanes, w.hangUps[0].ticket)
+	if w.hangUps[0].final {
+		w.input = []byte{1}
+	}
 	w.hangUps = w.hangUps[1:]
 	return lane, true
 }
@@ -97,7 +111,7 @@ func (w *worker) sendResponse(lane int, response []byte) error {
 	}
 	w.lanes[lane], w.ranAlone = 0, false
 	w.open--
-	w.hangUps = slices.DeleteFunc(w.hangUps, func(other wire.Ticket) bool { return other == ticket })
+	w.hangUps = slices.DeleteFunc(w.hangUps, func(h hangUp) bool { return h.ticket == ticket })
 	if err := w.traffic.SendNumbered(wire.Response, uint64(ticket), response); err != nil {
 		return err
 	}

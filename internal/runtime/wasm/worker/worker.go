@@ -71,7 +71,7 @@ type worker struct {
 	lanes   []wire.Ticket // of the requests that the guest has; 0 in one that is free
 	open    int           // lanes that are not
 	queue   []request
-	hangUps []wire.Ticket // of those in lanes, until the guest knows
+	hangUps []hangUp // of those in lanes, until the guest knows
 
 	// For a guest with a scheduler.
 	serving  bool // it runs serveExport between orders

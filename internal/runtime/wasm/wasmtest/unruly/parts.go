@@ -21,6 +21,10 @@ func answerInParts(w http.ResponseWriter, r *http.Request) {
 		select {
 		case word = <-goOn:
 		case <-r.Context().Done():
+			if url := r.FormValue("url"); url != "" { // it has work to finish
+				time.Sleep(time.Second)
+				call(url)
+			}
 			return
 		}
 		switch word {
