@@ -45,11 +45,20 @@ type Cloning struct {
 type Start struct {
 	At   time.Time `json:"at"` // when it began, by the agreed clock
 	Node string    `json:"node"`
-	// Renewal says that the snapshot's age called for the start, and no operator.
-	Renewal bool `json:"renewal,omitempty"`
+	// Reads is what it got from each host and database. A start that nobody attends must do as well.
+	Reads map[string]HostReads `json:"reads,omitempty"`
 	// These are what a replica takes until it is ready.
 	Took  time.Duration `json:"took"`
 	Bytes int64         `json:"bytes"`
+}
+
+// HostReads sums up a start's calls to one host or database.
+type HostReads struct {
+	Answered bool     `json:"answered,omitempty"` // at least one went well
+	Oddities []string `json:"oddities,omitempty"` // the ways in which others did not
+	// Of answers that the node cannot read, as under TLS, it knows only the total size and the longest.
+	Bytes        int64 `json:"bytes,omitempty"`
+	LongestBytes int64 `json:"longest_bytes,omitempty"`
 }
 
 // NewCloned is New for a manifest that says clone: true.
@@ -70,7 +79,14 @@ func (f Function) Expiry() (at time.Time, expires bool) {
 // ClonedAt reports whether an instance that starts at that time is a clone.
 func (f Function) ClonedAt(now time.Time) bool {
 	expiry, expires := f.Expiry()
-	return f.Cloned() && (!expires || now.Before(expiry))
+	return f.Cloned() && (!expires || now.Before(expiry)) && !f.HoldsReplacedSecret() && !f.reloadsUnseen()
+}
+
+// reloadsUnseen reports a server from before max_age existed that reloads data on a timer. Nothing bounds the age
+// of its snapshot, and a node cannot tell whether a new clone's reload has worked.
+func (f Function) reloadsUnseen() bool {
+	mustBeFresh := func(host string) bool { return !slices.Contains(f.StaleHosts, host) }
+	return f.Clone.Mode == CloneImplied && f.Runtime == RuntimeProcess && slices.ContainsFunc(f.BackgroundHosts, mustBeFresh)
 }
 
 // impliedCloning is what a function was allowed before it had to ask.

@@ -39,7 +39,8 @@ func CheckSecret(name string, value []byte) error {
 type HeldSecrets struct {
 	Node  string               `json:"node"`
 	SetAt map[string]time.Time `json:"set_at"` // by name. It tells values apart, as a version would not after a delete
-	// Replaced names those with which a later revision has started on a newer value. The catalog fills it in.
+	// Replaced names those whose values here may have been revoked: another revision has started on a newer one,
+	// or this revision was given traffic after the change. The catalog fills it in.
 	Replaced []string `json:"replaced,omitempty"`
 }
 
@@ -48,14 +49,27 @@ func (h *HeldSecrets) ReplacedBy(newer *HeldSecrets) *HeldSecrets {
 	if h == nil || newer == nil {
 		return h
 	}
-	noted := HeldSecrets{Node: h.Node, SetAt: h.SetAt}
-	for _, name := range slices.Sorted(maps.Keys(h.SetAt)) {
-		if at, held := newer.SetAt[name]; held && !at.Equal(h.SetAt[name]) || slices.Contains(h.Replaced, name) {
-			noted.Replaced = append(noted.Replaced, name)
+	var names []string
+	for name, at := range newer.SetAt {
+		if own, held := h.SetAt[name]; held && !at.Equal(own) && !slices.Contains(newer.Replaced, name) {
+			names = append(names, name)
 		}
 	}
-	return &noted
+	return h.WithReplaced(names)
 }
+
+// WithReplaced returns a copy with more names in Replaced. h may be nil.
+func (h *HeldSecrets) WithReplaced(names []string) *HeldSecrets {
+	if h == nil || len(names) == 0 {
+		return h
+	}
+	all := slices.Concat(h.Replaced, names)
+	slices.Sort(all)
+	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Replaced: slices.Compact(all)}
+}
+
+// HoldsReplacedSecret reports whether the function's snapshot has a value with which no instance may start.
+func (f Function) HoldsReplacedSecret() bool { return f.Holds != nil && len(f.Holds.Replaced) > 0 }
 
 // SecretsUsed lists the secrets that the function reads, or its node reads for it.
 func (f Function) SecretsUsed() []string {

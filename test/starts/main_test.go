@@ -37,6 +37,7 @@ type shop struct {
 	cluster       *local.Cluster
 	prices, other *httptest.Server
 	answer        atomic.Value // of prices
+	status        atomic.Int32 // unless it is 0, prices answers with this and no price
 	dir, preamble string
 }
 
@@ -61,7 +62,13 @@ func newShop(t *testing.T, runtime string) *shop {
 		s.preamble = "module: module.wasm\n"
 	}
 	s.answer.Store("5000")
-	s.prices = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, s.answer.Load()) }))
+	s.prices = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if status := s.status.Load(); status != 0 {
+			http.Error(w, "nothing", int(status))
+			return
+		}
+		fmt.Fprint(w, s.answer.Load())
+	}))
 	s.other = httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(s.prices.Close)
 	t.Cleanup(s.other.Close)

@@ -2,6 +2,7 @@ package starts
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -67,14 +68,28 @@ func TestRenewalDuringAnOutageTakesNoDataFromRunningClones(t *testing.T) {
 		s.write(s.cloned("20s") + "min: 1")
 		s.run("deploy", s.dir)
 		s.awaitQuote("first 5000")
-		// A renewal may be under way, and sees only calls that are not accepted. So one that has been is still answered.
-		s.prices.Config.SetKeepAlivesEnabled(false)
-		s.must(s.prices.Listener.Close())
+		s.prices.Close()
 		clustertest.Eventually(s, func() error { return s.failsWith([]string{"status"}, "failed during the warm-up") })
 		if got := s.quote(); got != "first 5000" {
 			s.Errorf("during the outage the quote is %q", got)
 		}
 		s.says(s.run("deploy", s.dir), "warning: a call to "+s.prices.Listener.Addr().String()+" failed during the warm-up")
+	})
+}
+
+func TestRenewalThatIsAnsweredWithAnErrorTakesNoDataFromRunningClones(t *testing.T) {
+	inBothRuntimes(t, func(s *shop) {
+		s.write(s.cloned("20s") + "min: 1")
+		s.run("deploy", s.dir)
+		s.awaitQuote("first 5000")
+		s.status.Store(http.StatusForbidden)
+		clustertest.Eventually(s, func() error { return s.failsWith([]string{"status"}, "failed during the warm-up (status 403)") })
+		if got := s.quote(); got != "first 5000" {
+			s.Errorf("during the outage the quote is %q", got)
+		}
+		s.answer.Store("9900")
+		s.status.Store(0)
+		s.awaitQuote("first 9900")
 	})
 }
 

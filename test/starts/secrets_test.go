@@ -1,26 +1,63 @@
 package starts
 
 import (
+	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
-func TestRollbackStartsNoReplicaWithAReplacedSecret(t *testing.T) {
+// withAKey runs a test on a server's replicas and on its clones. Both quote a secret, which is "revoked" at first.
+func withAKey(t *testing.T, test func(*shop)) {
 	t.Parallel()
-	s := newShop(t, manifest.RuntimeProcess)
-	setKey := func(value string) {
-		_, err := s.cluster.Client().SetSecret(t.Context(), "key", []byte(value))
-		s.must(err)
+	for _, kind := range []string{"replicas", "clones"} {
+		t.Run(kind, func(t *testing.T) {
+			s, lines := newShop(t, manifest.RuntimeProcess), "secret_env: {KEY: key}\nmin: 1\n"
+			if kind == "clones" {
+				lines += s.cloned("never")
+			}
+			s.setKey("revoked")
+			s.write(lines)
+			test(s)
+		})
 	}
-	setKey("revoked")
-	s.write("secret_env: {KEY: key}")
-	s.run("deploy", s.dir, "-e", "START_MS=1500")
-	s.run("deploy", s.dir, "-e", "CODE=second")
-	setKey("current")
-	s.awaitQuote("second 5000current")
-	s.run("rollback", "shop", "1")
-	if got := s.quote(); got != "first 5000current" {
-		t.Errorf("after the rollback the quote is %q", got)
-	}
+}
+
+func (s *shop) setKey(value string) {
+	_, err := s.cluster.Client().SetSecret(s.Context(), "key", []byte(value))
+	s.must(err)
+}
+
+func TestRollbackStartsNoReplicaWithAReplacedSecret(t *testing.T) {
+	withAKey(t, func(s *shop) {
+		s.run("deploy", s.dir, "-e", "START_MS=1500")
+		s.run("deploy", s.dir, "-e", "CODE=second")
+		s.setKey("current")
+		s.awaitQuote("second 5000current")
+		s.run("rollback", "shop", "1")
+		if got := s.quote(); got != "first 5000current" {
+			s.Errorf("after the rollback the quote is %q", got)
+		}
+	})
+}
+
+func TestRotationDuringAnOutageTakesNoDataFromRunningInstances(t *testing.T) {
+	withAKey(t, func(s *shop) {
+		s.run("deploy", s.dir)
+		s.awaitQuote("first 5000revoked")
+		s.status.Store(http.StatusServiceUnavailable)
+		s.setKey("current")
+		clustertest.Eventually(s, func() error {
+			if said := s.run("events"); !strings.Contains(said, "failed during the warm-up") && len(s.revisions()) == 1 {
+				return fmt.Errorf("the events are:\n%s", said)
+			}
+			return nil
+		})
+		if got := s.quote(); got != "first 5000revoked" || len(s.revisions()) != 1 {
+			s.Errorf("during the outage the quote is %q, and the revisions are %v", got, s.revisions())
+		}
+	})
 }

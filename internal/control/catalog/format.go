@@ -12,8 +12,8 @@ import (
 // format numbers what a node can take: records, manifests and images. Raise it with any
 // change that an earlier version would ignore, or lose when it writes a record back.
 // Versions from before it was kept have 0. A new import for modules raises it too: 2 has may_repeat.
-// 3 has the manifest's key clone, and revisions that run as replicas.
-const format = 3
+// 3 has the manifest's key clone, and revisions that run as replicas. 4 has what a start read, and the snapshots that may still run.
+const format = 4
 
 // oldestFormat is the least that this version works beside. It reads what any has stored.
 const oldestFormat = 2

@@ -161,6 +161,11 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 	if err := errors.Join(spec.Validate(), checkSegment("a function's name", spec.Name), unreadable, tooLarge); err != nil {
 		return Function{}, err
 	}
+	if spec.Holds != nil { // the view must have every rotation that has been confirmed
+		if _, err := c.Begin(ctx); err != nil {
+			return Function{}, err
+		}
+	}
 	var next Function
 	key := functionKey(spec.Name)
 	var fences []string
@@ -177,18 +182,23 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
+		view, spec := c.View(), spec
+		rotated := view.RotatedSince(spec)
+		if len(rotated) > 0 && rollout.Automatic { // the newest value has not been seen to work
+			return nil, fmt.Errorf("secret %s %w", rotated[0], ErrOvertaken)
+		}
+		spec.Holds = spec.Holds.WithReplaced(rotated)
 		if rollout.Renews != (snapshot.ID{}) {
 			if next, err = old.renewed(rollout.Renews, Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}); err != nil {
 				return nil, err
 			}
 			return []clientv3.Op{putFunction(key, next)}, nil
 		}
-		spec, declared := spec, spec
+		declared := spec
 		if rollout.Base != (snapshot.ID{}) && err == nil {
 			spec.TakeScaling(old.Spec) // a refresh leaves these alone, and they may have changed since it began
 			declared = spec.With(old.Declared)
 		}
-		view := c.View()
 		if err := errors.Join(view.CheckFormats(), view.CheckSecrets(spec), view.CheckHosts(spec), view.CheckDomain(spec, rollout.Domain)); err != nil {
 			return nil, err
 		}
@@ -264,12 +274,17 @@ func successor(old Function, r Revision, percent *int) Function {
 
 // noteReplacedSecrets tells the other revisions which of their secrets have a newer value that is known to work.
 func (f *Function) noteReplacedSecrets(working *manifest.HeldSecrets) {
-	f.Spec.Holds = f.Spec.Holds.ReplacedBy(working)
+	f.editSecrets(func(_ int64, spec manifest.Function) *manifest.HeldSecrets { return spec.Holds.ReplacedBy(working) })
+}
+
+// editSecrets replaces what each of Revisions is known to hold.
+func (f *Function) editSecrets(edit func(number int64, spec manifest.Function) *manifest.HeldSecrets) {
+	f.Spec.Holds = edit(f.Main, f.Spec)
 	f.Previous = slices.Clone(f.Previous)
 	for i, p := range f.Previous {
 		if p.Kept != nil {
 			kept := *p.Kept
-			kept.Spec.Holds = kept.Spec.Holds.ReplacedBy(working)
+			kept.Spec.Holds = edit(p.Generation, kept.Spec)
 			f.Previous[i].Kept = &kept
 		}
 	}

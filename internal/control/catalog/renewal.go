@@ -41,6 +41,7 @@ func (f Function) renewed(old snapshot.ID, fresh Revision) (Function, error) {
 	if !kept {
 		return f, fmt.Errorf("snapshot %s %w", old.Short(), ErrOvertaken)
 	}
+	f.noteReplacedSecrets(fresh.Spec.Holds)
 	r.Spec.Start, r.Spec.Holds = fresh.Spec.Start, fresh.Spec.Holds
 	f.Format = format
 	m, now := fresh.Snapshot, time.Now().UTC()

@@ -16,7 +16,7 @@ import (
 )
 
 // SparesKept is how many revisions that are not in use keep their stored
-// copies. The one that a rollback would return to always does. A record that
+// copies, beside the one that a rollback would return to. A record that
 // would be too large keeps fewer.
 const SparesKept = 2
 
@@ -196,7 +196,7 @@ func (f *Function) forget() {
 			previous = slices.Insert(previous, 0, p)
 			continue
 		}
-		if p.Kept != nil {
+		if p.Kept != nil && p.Generation != f.Former {
 			spares++
 		}
 		if spares > SparesKept && p.Generation != f.Former {
@@ -227,20 +227,45 @@ func (c *Catalog) SetTraffic(ctx context.Context, cmd Command, function string, 
 		return errors.New("traffic goes to one revision or two, whose percentages add up to 100")
 	}
 	slices.Sort(numbers)
-	return c.changeFunction(ctx, cmd, function, releaseChange, func(f *Function) error {
+	return c.redirect(ctx, cmd, function, func(f *Function) error {
 		return f.giveTraffic(numbers, percents[numbers[0]])
 	})
 }
 
 // Rollback gives all of a function's traffic to the revision that RollbackTo names.
 func (c *Catalog) Rollback(ctx context.Context, cmd Command, function string) error {
-	return c.changeFunction(ctx, cmd, function, releaseChange, func(f *Function) error {
+	return c.redirect(ctx, cmd, function, func(f *Function) error {
 		number, ok := f.RollbackTo()
 		if !ok {
 			return fmt.Errorf("%s has no release to undo; name one of those that `forktree revisions %[1]s` lists", function)
 		}
 		return f.giveTraffic([]int64{number}, 100)
 	})
+}
+
+// redirect applies a change of traffic. Nothing has told operators to keep valid the former secrets of a revision
+// that had no traffic, so one that gets some does not start with those.
+func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, edit func(*Function) error) error {
+	if _, err := c.Begin(ctx); err != nil { // the view must have every rotation that has been confirmed
+		return err
+	}
+	return c.changeFunction(ctx, cmd, function, releaseChange, func(f *Function) error {
+		before, view := *f, c.View()
+		if err := edit(f); err != nil {
+			return err
+		}
+		f.editSecrets(func(number int64, spec manifest.Function) *manifest.HeldSecrets {
+			if before.hasShare(number) || !f.hasShare(number) {
+				return spec.Holds
+			}
+			return spec.Holds.WithReplaced(view.RotatedSince(spec))
+		})
+		return nil
+	})
+}
+
+func (f Function) hasShare(number int64) bool {
+	return number == f.Main || number == f.Canary.Revision && f.Canary.Percent > 0
 }
 
 // giveTraffic gives percent to the first of one or two revisions, and the rest to the last.

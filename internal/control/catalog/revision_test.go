@@ -62,7 +62,7 @@ func TestRevisions(t *testing.T) {
 		}
 	}
 
-	expect("1=100 5=0 2=0 back 0")(traffic(map[int64]int{1: 100}))
+	expect("1=100 5=0 2=0 4=0 back 0")(traffic(map[int64]int{1: 100}))
 	f := a.View().Functions["f"]
 	if f.Snapshot.ID() != first || f.Stored[0] != "c" || f.Spec.Quota != 7 || a.View().Rights("f") != 7 || len(f.Windows) != 1 {
 		t.Errorf("the rollback left %+v", f)
@@ -119,7 +119,7 @@ func TestRefreshKeepsTheFunctionsLatestSettings(t *testing.T) {
 
 func TestRollbackOfARecordFromTheFirstVersionReturnsToTheCodeBefore(t *testing.T) {
 	// Each letter is a deploy or a refresh.
-	for releases, want := range map[string]int64{"dd": 1, "dr": 1, "drr": 2, "ddr": 1, "drdr": 2, "drd": 2, "ddrr": 0, "ddrrrr": 0} {
+	for releases, want := range map[string]int64{"dd": 1, "dr": 1, "drr": 2, "ddr": 1, "drdr": 2, "drd": 2, "ddrr": 1, "ddrrr": 0, "ddrrrr": 0} {
 		var f Function
 		for i, kind := range releases {
 			r := Revision{Number: int64(i + 1), Spec: spec(1), Snapshot: newSnapshot()} // with no Code, as it was then

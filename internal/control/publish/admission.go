@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// warmUpsAtOnce bounds the deploys that share a node's cores with its instances.
+// warmUpsAtOnce bounds the deploys that share a node's cores with its instances. Starts that nobody attends have their own bound.
 const warmUpsAtOnce = 4
 
 // An admission lets warm-ups run side by side, as far as the machine has memory for all that each may take.
@@ -13,18 +13,19 @@ const warmUpsAtOnce = 4
 type admission struct {
 	available func() int64 // bytes
 
-	mu      sync.Mutex
-	running int
-	claimed int64
-	left    chan struct{} // closed when one leaves; nil if nobody waits
+	mu       sync.Mutex
+	running  int
+	attended int // of those
+	claimed  int64
+	left     chan struct{} // closed when one leaves; nil if nobody waits
 }
 
 // enter calls waiting if it has to wait.
-func (a *admission) enter(ctx context.Context, bytes int64, waiting func()) (leave func(), err error) {
+func (a *admission) enter(ctx context.Context, bytes int64, attended bool, waiting func()) (leave func(), err error) {
 	for {
-		left := a.try(bytes)
+		left := a.try(bytes, attended)
 		if left == nil {
-			return func() { a.leave(bytes) }, nil
+			return func() { a.leave(bytes, attended) }, nil
 		}
 		waiting()
 		select {
@@ -36,11 +37,13 @@ func (a *admission) enter(ctx context.Context, bytes int64, waiting func()) (lea
 }
 
 // try returns nil, or else a channel that is closed when it is worth trying again.
-func (a *admission) try(bytes int64) <-chan struct{} {
+func (a *admission) try(bytes int64, attended bool) <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.running == 0 || a.running < warmUpsAtOnce && a.claimed+bytes <= a.available() {
-		a.running++
+	if a.running == 0 || (!attended || a.attended < warmUpsAtOnce) && a.claimed+bytes <= a.available() {
+		if a.running++; attended {
+			a.attended++
+		}
 		a.claimed += bytes
 		return nil
 	}
@@ -50,10 +53,12 @@ func (a *admission) try(bytes int64) <-chan struct{} {
 	return a.left
 }
 
-func (a *admission) leave(bytes int64) {
+func (a *admission) leave(bytes int64, attended bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.running--
+	if a.running--; attended {
+		a.attended--
+	}
 	a.claimed -= bytes
 	if a.left != nil {
 		close(a.left)

@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // captured is a snapshot that has its first stored copy.
@@ -20,17 +21,33 @@ type captured struct {
 	finish   func()         // completes the patch; it may be nil
 }
 
-// start makes a snapshot from a fresh start, and records that start in fn.
-func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout catalog.Rollout, artifact runtime.Artifact, renewal bool,
+// start makes a snapshot from a fresh start, and records that start in fn. One that nobody
+// attends fails unless it went as well as the start that fn had on record.
+func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout catalog.Rollout, artifact runtime.Artifact,
 	progress runtime.Progress) (captured, error) {
 	take := p.config.Runtime.Package
 	if fn.Cloned() {
 		take = p.config.Runtime.Warm
 	}
 	c, err := p.capture(ctx, *fn, rollout, progress, func(step runtime.Progress) (snapshot.Contents, io.Closer, error) {
+		before := *fn
 		p.mark(fn)
-		fn.Start.Renewal = renewal
-		return take(ctx, *fn, artifact, step)
+		ctx, record := reads.WithRecord(ctx)
+		contents, warm, err := take(ctx, *fn, artifact, step)
+		if !rollout.Automatic {
+			if outages := record.Outages(); outages != "" && fn.Cloned() && err == nil {
+				step.Warn(outages + ", so the snapshot may lack what start-up loads from there. A renewal fails while that is so")
+			}
+			before.Start.Reads = nil
+		} else if worse := record.WorseThan(before); worse != "" && err == nil {
+			warm.Close()
+			err = fmt.Errorf("%s, so the running instances keep their data; if that is as it should be, run `forktree snapshot %s`", worse, fn.Name)
+		}
+		fn.Start.Reads = record.Accepted(before.Start.Reads)
+		if err != nil {
+			*fn = before
+		}
+		return contents, warm, err
 	})
 	if err != nil {
 		return captured{}, err
@@ -62,7 +79,7 @@ type warmUp func(step runtime.Progress) (snapshot.Contents, io.Closer, error)
 // capture makes the snapshot, its patches, and their first stored copies.
 func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout catalog.Rollout, progress runtime.Progress, run warmUp) (
 	captured, error) {
-	leave, err := p.warmUps.enter(ctx, fn.MemoryLimitBytes, func() { progress.Step("waiting for another deploy on " + p.config.Name) })
+	leave, err := p.warmUps.enter(ctx, fn.MemoryLimitBytes, !rollout.Automatic, func() { progress.Step("waiting for another deploy on " + p.config.Name) })
 	if err != nil {
 		return captured{}, err
 	}

@@ -56,7 +56,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact r
 			return catalog.Function{}, err
 		}
 	}
-	c, err := p.start(ctx, &fn, rollout, artifact, false, progress)
+	c, err := p.start(ctx, &fn, rollout, artifact, progress)
 	if err != nil {
 		return catalog.Function{}, err
 	}

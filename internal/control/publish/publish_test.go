@@ -221,7 +221,7 @@ func TestCopyIsNotCollectedWhileItsDeploySendsIt(t *testing.T) {
 func TestCollectionKeepsTheLastFewSnapshots(t *testing.T) {
 	f := newFleet(t, "a1", "b1")
 	var history []snapshot.Manifest
-	for range catalog.SparesKept + 2 {
+	for range catalog.SparesKept + 3 {
 		history = append(history, f["a1"].deploy(t).Snapshot)
 	}
 	leftover := f["a1"].save(t)

@@ -24,7 +24,7 @@ func TestDeleteRemovesThePatchOfARevisionThatIsNoLongerKept(t *testing.T) {
 	c := captured{snapshot: next, patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}
 	_, err := m.publish(t.Context(), manifest.NewCloned("shop"), c, catalog.Rollout{}, nil)
 	must(t, err)
-	for range catalog.SparesKept + 1 {
+	for range catalog.SparesKept + 2 {
 		m.deploy(t)
 	}
 	saveWithList() // for a deploy that is under way

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,16 +78,31 @@ func (p *Publisher) renew(ctx context.Context, r catalog.Revision) (snapshot.ID,
 
 // restart publishes a fresh start of what a revision was deployed from.
 func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
-	img, unpin, err := p.load(ctx, r, progress)
+	starting := ctx
+	if rollout.Automatic {
+		var stop func()
+		starting, stop = p.whileWanted(ctx, r)
+		defer stop()
+	}
+	c, err := p.startAgain(starting, &r, rollout, progress)
 	if err != nil {
-		return catalog.Function{}, err
+		return catalog.Function{}, cmp.Or(context.Cause(starting), err)
+	}
+	return p.release(ctx, r.Spec, c, rollout, progress)
+}
+
+// startAgain is start for the files in a revision's snapshot.
+func (p *Publisher) startAgain(ctx context.Context, r *catalog.Revision, rollout catalog.Rollout, progress runtime.Progress) (captured, error) {
+	img, unpin, err := p.load(ctx, *r, progress)
+	if err != nil {
+		return captured{}, err
 	}
 	artifact, err := p.config.Runtime.Artifact(ctx, img)
 	unpin()
 	if err != nil {
-		return catalog.Function{}, fmt.Errorf("reading the function's files from its snapshot: %w", err)
+		return captured{}, fmt.Errorf("reading the function's files from its snapshot: %w", err)
 	}
-	c, err := p.start(ctx, &r.Spec, rollout, artifact, rollout.Renews != snapshot.ID{}, progress)
+	c, err := p.start(ctx, &r.Spec, rollout, artifact, progress)
 	if errors.Is(err, runtime.ErrBreaksContract) && r.Spec.Clone.Mode == manifest.CloneImplied {
 		// Its manifest cannot be amended here, and must not keep it on a former password or on old prices.
 		warning := fmt.Sprintf("revision %d was cloned before `clone:` existed, and does not meet its rules, so it now runs as replicas. "+
@@ -94,12 +110,9 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 		p.config.Log.Warn(warning, "function", r.Spec.Name)
 		progress.Warn(warning)
 		r.Spec.Clone = manifest.Cloning{Mode: manifest.CloneRefused}
-		c, err = p.start(ctx, &r.Spec, rollout, artifact, false, progress)
+		c, err = p.start(ctx, &r.Spec, rollout, artifact, progress)
 	}
-	if err != nil {
-		return catalog.Function{}, err
-	}
-	return p.release(ctx, r.Spec, c, rollout, progress)
+	return c, err
 }
 
 // runHook publishes what the refresh hook makes of a revision.

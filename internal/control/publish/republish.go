@@ -18,9 +18,6 @@ import (
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
-// republishesAtOnce is below warmUpsAtOnce, so that an operator's deploy finds a place.
-const republishesAtOnce = 2
-
 // A need is a revision's reason for a snapshot from a fresh start.
 type need struct {
 	revision catalog.Revision
@@ -44,6 +41,8 @@ func needOf(view *catalog.View, function string, number int64, now time.Time) (n
 	}
 	if len(stale) > 0 && fn.Canary == (catalog.Canary{}) {
 		n.why, n.rotation = "for the new value of "+strings.Join(stale, " and "), true
+	} else if len(stale) > 0 && n.revision.Spec.HoldsReplacedSecret() { // it has no clones until then
+		n.why = "for the new value of " + strings.Join(stale, " and ")
 	} else {
 		n.why = n.revision.Age().Due(now, fn.Windows)
 	}
@@ -149,15 +148,13 @@ func (p *Publisher) hasTurn(ctx context.Context, r catalog.Revision, tried *atte
 
 // meet makes one attempt. Being overtaken is no failure.
 func (p *Publisher) meet(ctx context.Context, n need) error {
-	select {
-	case p.republishing <- struct{}{}:
-		defer func() { <-p.republishing }()
-	case <-ctx.Done():
+	leave, err := p.awaitPlace(ctx, n.revision)
+	if err != nil {
 		return nil
 	}
+	defer leave()
 	began, function := time.Now(), n.revision.Spec.Name
 	var made snapshot.ID
-	var err error
 	if n.rotation {
 		var published catalog.Function
 		published, err = p.Refresh(ctx, function, nil, catalog.Rollout{Automatic: true}, nil)

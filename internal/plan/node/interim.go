@@ -22,11 +22,25 @@ func (f *Function) replaceMain() {
 	if old.copy == plan.Whole && old.fit.Fits() && !old.fit.Cold && !old.Program.HoldsFormerSecret() {
 		f.takeover.StandIn(old.Snapshot)
 	}
+	f.endUnlessEntitled()
 	if slices.Contains(f.takeover.MayStart(), old.Snapshot) {
 		if f.replaced == nil {
 			f.replaced = map[string]*holding{}
 		}
 		f.replaced[old.Snapshot] = &holding{Revision: old.Revision}
+	}
+}
+
+// endUnlessEntitled lets a replaced revision start only on a node that has held rights ever since the release. A command
+// reports the takeover as complete if a node that has none is silent, and rights that come later must not undo that.
+// A node that can start nothing is sent no new image, so commands would wait for it in vain.
+func (f *Function) endUnlessEntitled() {
+	if len(f.takeover.MayStart()) == 0 {
+		return
+	}
+	status := f.pool.Status()
+	if status.Rights <= status.Leaving || status.Live == 0 && (f.node.phase >= Replacing || f.node.Machine.FreeRoom() == 0) {
+		f.redirect()
 	}
 }
 
@@ -48,6 +62,7 @@ func (f *Function) orInterim(main *Source) *Source {
 		}
 		return takeover.Image{Arriving: c.summary() == plan.Arriving, Arrived: c.Arrived, Whole: c.Whole, Local: c.InMemory || c.Stored}
 	})
+	f.endUnlessEntitled()
 	// Whoever changes a secret looks for its former value only in the revisions that have traffic or instances.
 	if slices.ContainsFunc(f.takeover.MayStart(), func(id string) bool { return f.replaced[id].Program.HoldsFormerSecret() }) {
 		f.redirect()

@@ -43,6 +43,9 @@ func (r *Reloads) Note(to string, answers bool) {
 // lists reports whether a key of the manifest names a host or a database.
 func lists(key []string, to string) bool { return slices.Contains(key, to) || outbound.Lists(key, to) }
 
+// IsWarmupHost reports whether start-up may load from a host or a database.
+func IsWarmupHost(fn manifest.Function, to string) bool { return lists(fn.Clone.WarmupHosts, to) }
+
 // mostFailing bounds the hosts that a wildcard can add.
 const mostFailing = 64
 

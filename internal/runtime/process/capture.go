@@ -22,6 +22,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // parentRestLimit is how long the parent may go on working after its last request.
@@ -132,6 +133,7 @@ func (w *warmup) settle(ctx context.Context, p parent, fragile bool, e *parentEv
 		return err
 	}
 	p.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
+	reads.From(ctx).Seal()
 	e.inUse = p.calls.Open()
 	if fragile {
 		p.awaitIdleClose(ctx)

@@ -10,7 +10,6 @@ import (
 	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
@@ -43,16 +42,8 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 			return cmp.Or(spec.Hold(in.gone), t.secrets.rotate(r.secrets))
 		}
 	}
-	reloads := preflight.FollowReloads(&in.fn)
-	if reloads != nil {
-		b.tap.Dial = func(host string) { reloads.Note(host, t.platform.Reconnects[host] > 0) } // those it dials with nothing to load
-		b.tap.Dialled = func(host string, accepted bool) { reloads.Note(host, accepted || t.platform.Reconnects[host] > 0) }
-	}
 	if err := in.start(ctx, t, b); err != nil {
 		return nil, cmp.Or(img.Err(), err)
-	}
-	if err := reloads.Err(); err != nil {
-		return nil, in.postMortem("starting a clone", err)
 	}
 	go in.watch(img, newBudget(spec, t.platform))
 	go in.watchFiles()

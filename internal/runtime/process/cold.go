@@ -28,6 +28,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // This file runs replicas. Their snapshot is laid out as a cloned function's is, less the
@@ -122,6 +123,10 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 	if err != nil {
 		return in.postMortem("trying a replica", err)
 	}
+	if in.calls.Busy() { // a load may go on after the server is ready
+		in.awaitRest(ctx, longestPause)
+	}
+	reads.From(ctx).Seal()
 	return nil
 }
 
@@ -133,6 +138,7 @@ const refusalTime = 5 * time.Second
 func (r *processRuntime) launchTrialReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate) (*instance, launched, error) {
 	t.echoes = fn.Env[reseed.EchoSwitch] != "off"
 	for {
+		reads.From(ctx).Begin()
 		in := r.newInstance("warm-up", fn)
 		l, err := in.launchReplica(ctx, t, jail.Files{})
 		if !l.endedAtOnce || !t.echoes {
@@ -218,7 +224,7 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	}
 	in.secrets = t.secrets
 	in.adoptsNoMore.Store(true) // the warden reaps its orphans from the start
-	if err := in.open(t.jail, files, egress.Config{}, leave); err != nil {
+	if err := in.open(t.jail, files, egress.Config{Tap: egress.Tap{Reads: reads.From(ctx)}}, leave); err != nil {
 		return launched{}, err
 	}
 	if in.yields {

@@ -21,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -40,7 +41,6 @@ type warmup struct {
 	secrets  map[string][]byte // all of the function's, by name
 	given    startSecrets      // to the parent
 	redactor output.Redactor
-	outages  preflight.Outages
 
 	code   bytes.Buffer
 	memory *os.File
@@ -88,9 +88,6 @@ func (w *warmup) run(ctx context.Context) error {
 	if err != nil {
 		return preflight.Join(preflight.CheckWarmupHosts(w.fn, parent.called.calls()), parent.findings, err)
 	}
-	if err := w.outages.Check(w.fn, w.progress.Warn); err != nil {
-		return err
-	}
 	w.warnAll(parentWarnings(w.fn, parent))
 	return w.examine(ctx, parent)
 }
@@ -114,11 +111,8 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err e
 		p.output.Hide(value)
 	}
 	tap := p.log.tap()
-	tap.Dialled = func(host string, accepted bool) {
-		if !accepted {
-			w.outages.Note(host)
-		}
-	}
+	tap.Reads = reads.From(ctx)
+	tap.Reads.Begin()
 	if err := p.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return p, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -44,7 +45,7 @@ type instance struct {
 	observe  func(preflight.Call) // nil unless a deploy watches its calls
 	isolated bool                 // a trial clone whose calls reach nobody
 
-	outages *preflight.Outages                // nil but in a snapshot's parent
+	reads   *reads.Record                     // nil but in a snapshot's parent
 	reloads atomic.Pointer[preflight.Reloads] // nil once a clone has caught up, and for most revisions
 
 	state wire.State // of its snapshot; set before its first order

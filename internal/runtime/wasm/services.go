@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
@@ -19,6 +17,8 @@ type access struct {
 	in       *instance
 	rules    outbound.Rules
 	database *pgpool.Client // nil if the node has no databases
+
+	statements statements
 }
 
 func (in *instance) newAccess() *access {
@@ -83,27 +83,8 @@ func (a *access) call(ctx context.Context, kind wire.Kind, payload []byte, hold 
 	default:
 		answer, err = a.database.Do(ctx, payload)
 	}
-	a.in.noteOutcome(kind, payload, answer, err)
+	a.noteOutcome(kind, payload, answer, err)
 	return answer, err
-}
-
-// noteOutcome does nothing for an instance that serves.
-func (in *instance) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
-	reloads := in.reloads.Load()
-	if reloads == nil && in.outages == nil {
-		return
-	}
-	call, failed := describe(kind, payload), err != nil
-	if !failed && kind == wire.HTTP {
-		response, _ := abi.ParseResponse(answer) // the node has encoded it
-		failed = response.Status >= http.StatusInternalServerError || response.Status == http.StatusTooManyRequests
-	}
-	if failed || !call.Idle {
-		reloads.Note(call.To, !failed)
-	}
-	if failed && in.outages != nil {
-		in.outages.Note(call.To)
-	}
 }
 
 func describe(kind wire.Kind, payload []byte) preflight.Call {

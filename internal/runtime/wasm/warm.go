@@ -21,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -36,7 +37,6 @@ type warmup struct {
 	state        wire.State
 	hot          []int64
 	stray        strayCalls
-	outages      preflight.Outages
 	callsUnasked atomic.Bool  // a trial clone has called with no request open
 	trials       atomic.Int32 // instances started so far
 }
@@ -79,9 +79,6 @@ func (w *warmup) warm() (snapshot.Contents, error) {
 			return snapshot.Contents{}, err
 		}
 		return snapshot.Contents{}, preflight.Join(generators, w.checkWarmupHosts(), fmt.Errorf("warming up: %w", err))
-	}
-	if err := w.outages.Check(w.fn, w.progress.Warn); err != nil {
-		return snapshot.Contents{}, err
 	}
 	return w.examine(generators)
 }
@@ -133,7 +130,7 @@ func (w *warmup) startParent(in *instance, deadline time.Time) (err error) {
 	if w.memory, err = memfile.New("forktree-warmup", w.fn.MemoryLimitBytes); err != nil {
 		return err
 	}
-	in.observe, in.outages = w.noteCall, &w.outages
+	in.observe, in.reads = w.noteCall, reads.From(w.ctx)
 	if err := in.boot(deadline, w.module, w.state, w.code, w.memory); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ const parseTime = 100 * time.Millisecond
 
 // serveCalls gives the gateway the server's own connection to a function, so that nothing is relayed. It returns once that is closed.
 func (s *Session) serveCalls(c *connection, g *gate, first syn) {
-	s.dialled(c.target, nil)
+	c.said.Accepted()
 	g.admit(first)
 	inside := c.awaitInside()
 	if inside == nil {
@@ -38,6 +38,7 @@ func (s *callSocket) Read(into []byte) (int, error) {
 	n, err := s.Conn.Read(into)
 	if c := s.of; n > 0 {
 		c.note(func() { c.taken, c.asked, c.askedAt = c.taken+uint64(n), true, time.Now() })
+		c.said.Sent(into[:n])
 		if s.tap.Copy != nil {
 			s.tap.Copy(c.target, into[:n])
 		}
@@ -48,6 +49,7 @@ func (s *callSocket) Read(into []byte) (int, error) {
 func (s *callSocket) Write(data []byte) (int, error) {
 	s.of.note(func() { s.of.asked, s.of.delivering = false, true })
 	defer s.of.note(func() { s.of.delivering = false })
+	s.of.said.Received(data)
 	return s.Conn.Write(data)
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
@@ -32,10 +33,11 @@ type connection struct {
 	target          string
 	callee          string // the function that it leads to, if any; it then has no outside
 	caller          *calls.Caller
-	limited         bool         // it needs a permit
-	severed         atomic.Bool  // the node has closed it, and no server
-	resendPause     atomic.Int64 // the kernel's, if the host was silent as it was closed
-	unheard         bool         // once it has been carried: nothing shows that the host knows of its end
+	said            *reads.Conversation // nil unless the instance's start is recorded
+	limited         bool                // it needs a permit
+	severed         atomic.Bool         // the node has closed it, and no server
+	resendPause     atomic.Int64        // the kernel's, if the host was silent as it was closed
+	unheard         bool                // once it has been carried: nothing shows that the host knows of its end
 
 	mu         sync.Mutex // guards the rest
 	tls        bool
@@ -94,15 +96,20 @@ type end struct {
 	shut atomic.Bool // the relay has no more to write to it
 	err  error       // of the read that failed, if any
 	soft atomic.Bool // its reset is passed on as a clean end
+
+	ended func() // is called when it has no more to say, before the other end learns that
 }
 
-func newEnd(conn *net.TCPConn) *end { return &end{TCPConn: conn, raw: rawio.Wrap(conn)} }
+func newEnd(conn *net.TCPConn) *end {
+	return &end{TCPConn: conn, raw: rawio.Wrap(conn), ended: func() {}}
+}
 
 // carry passes on bytes, clean ends and resets, each as what it is. But after a reset nothing shows when a host lets go,
 // and PostgreSQL and MySQL count a connection until its statement ends. So under a limit they get a clean end, which means the same to them.
 // Nor are they reset for the notices that they send meanwhile.
 func (c *connection) carry(tap Tap) {
 	inside, outside := newEnd(c.inside.Load()), newEnd(c.outside.Load())
+	inside.ended, outside.ended = c.said.Leaving, c.said.HangUp
 	var both sync.WaitGroup
 	var refused atomic.Bool
 	var heard bool // from the host
@@ -116,6 +123,7 @@ func (c *connection) carry(tap Tap) {
 				}
 				heard, c.asked, c.delivering = true, false, true
 			})
+			c.said.Received(data)
 			_, err := inside.raw.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
 			if inside.soft.Load() && isReset(err) && discarded < mostDiscarded {
@@ -138,6 +146,7 @@ func (c *connection) carry(tap Tap) {
 			}
 			c.taken, c.asked = c.taken+uint64(len(data)), true
 		})
+		c.said.Sent(data)
 		if tap.Copy != nil {
 			tap.Copy(c.target, data)
 		}
@@ -170,6 +179,9 @@ func pour(to, from *end, write func([]byte) error) bool {
 	defer buffers.Put(buffer)
 	for {
 		n, err := from.raw.Read(buffer[:])
+		if err != nil {
+			from.ended()
+		}
 		switch from.err = err; {
 		case err == io.EOF && !from.wasReset(), err != nil && from.soft.Load() && !errors.Is(err, net.ErrClosed):
 			to.shut.Store(true)

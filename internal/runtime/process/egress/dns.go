@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 const (
@@ -135,15 +136,22 @@ func (s *Session) resolve(name string, kind dnsmessage.Type) ([]dnsmessage.Resou
 	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
 	defer cancel()
 	records, err := s.records(ctx, name, kind)
+	lookup := name
+	if kind != dnsmessage.TypeA {
+		lookup += " (" + strings.TrimPrefix(kind.String(), "Type") + ")"
+	}
 	failure, _ := errors.AsType[*net.DNSError](err)
 	switch {
 	case errors.Is(err, errors.ErrUnsupported):
 		return nil, dnsmessage.RCodeNotImplemented
 	case failure != nil && failure.IsNotFound && kind != dnsmessage.TypeA:
+		s.note(lookup, reads.NoSuchName)
 		return nil, dnsmessage.RCodeSuccess // the name may have records of other kinds
 	case failure != nil && failure.IsNotFound:
+		s.note(lookup, reads.NoSuchName)
 		return nil, dnsmessage.RCodeNameError
 	case err != nil:
+		s.note(lookup, reads.LookupFailed)
 		return nil, dnsmessage.RCodeServerFailure
 	}
 	return records, dnsmessage.RCodeSuccess

@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/outbound"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 const (
@@ -87,8 +88,8 @@ func (r *Relay) turn(target string) (wait time.Duration, ok bool) {
 type Tap struct {
 	// Dial is told of each connection that the server begins, whether or not that succeeds.
 	Dial func(target string)
-	// Dialled is told how each attempt has ended.
-	Dialled func(target string, accepted bool)
+	// Reads is told how each lookup, attempt and call has ended.
+	Reads *reads.Record
 	// Copy is shown all that is sent.
 	Copy func(target string, sent []byte)
 	// HoldBack has each connection refused after holdTime, and no host dialled.
@@ -197,6 +198,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		dials++
 		open++
 		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target()}
+		c.said = s.config.Tap.Reads.Follow(c.target)
 		if isCall {
 			c.callee, c.caller = callee, s.config.Caller
 		}
@@ -204,6 +206,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
 			s.serve(c, g, first, route.Target())
+			c.said.End()
 			c.close()
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -236,9 +239,10 @@ func (s *Session) acceptAll(g *gate, route Route) {
 	}
 }
 
-func (s *Session) dialled(target string, err error) {
-	if s.config.Tap.Dialled != nil && s.ctx.Err() == nil {
-		s.config.Tap.Dialled(target, err == nil)
+// note leaves out what fails only because the instance has ended.
+func (s *Session) note(target string, outcome reads.Outcome) {
+	if s.ctx.Err() == nil {
+		s.config.Tap.Reads.Note(target, outcome)
 	}
 }
 
@@ -255,17 +259,16 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	release, err := s.awaitPermit(target)
 	if err != nil {
 		s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))
-		s.dialled(target, err)
 		g.refuse(first)
 		return
 	}
 	defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
 	outside, err := (&net.Dialer{Timeout: dialTimeout, Resolver: s.relay.Resolver}).DialContext(s.ctx, "tcp", target)
-	s.dialled(target, err)
 	if err != nil {
 		g.refuse(first)
 		return
 	}
+	c.said.Accepted()
 	c.outside.Store(outside.(*net.TCPConn))
 	defer s.relay.track(c, s)()
 	if c.limited {

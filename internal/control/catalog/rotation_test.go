@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+func TestRevisionThatGetsTrafficAfterARotationDoesNotStartWithTheFormerValue(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	rotate := func() manifest.Function {
+		must(t, a.PutSecret(ctx, Command{}, "db", []byte("sealed")))
+		holding := spec(1)
+		holding.Holds = &manifest.HeldSecrets{SetAt: map[string]time.Time{"db": a.View().Secrets["db"].Updated}}
+		return holding
+	}
+	publish := func(fn manifest.Function, rollout Rollout) error {
+		_, err := a.PublishSince(ctx, math.MaxInt64, fn, newSnapshot(), twoNodes, rollout)
+		return err
+	}
+	expect := func(after string, replaced map[int64]bool) {
+		t.Helper()
+		for number, want := range replaced {
+			if r, kept := a.View().Functions["f"].Numbered(number); !kept || r.Spec.HoldsReplacedSecret() != want {
+				t.Errorf("after %s, revision %d holds %+v", after, number, r.Spec.Holds)
+			}
+		}
+	}
+	first := rotate()
+	for range 3 {
+		must(t, publish(first, Rollout{}))
+	}
+	second := rotate()
+	expect("a rotation whose value nobody has tried", map[int64]bool{3: false})
+	must(t, a.SetTraffic(ctx, Command{}, "f", map[int64]int{1: 10, 3: 90}))
+	expect("a split", map[int64]bool{1: true, 3: false})
+	must(t, a.SetTraffic(ctx, Command{}, "f", map[int64]int{3: 100}))
+	must(t, a.Rollback(ctx, Command{}, "f"))
+	expect("a rollback", map[int64]bool{2: true})
+	must(t, publish(second, Rollout{}))
+	must(t, publish(first, Rollout{Percent: new(50)}))
+	expect("a deploy that began before the rotation", map[int64]bool{4: false, 5: true})
+	wantError(t, publish(first, Rollout{Automatic: true, Renews: a.View().Functions["f"].Snapshot.ID()}), ErrOvertaken)
+}
+
+func TestTwoSparesAreKeptBesideTheWayBack(t *testing.T) {
+	var f Function
+	for number := int64(1); number <= 5; number++ {
+		f = successor(f, Revision{Number: number, Code: number, Spec: spec(1), Snapshot: newSnapshot()}, nil)
+	}
+	if want := "5=100 4=0 3=0 2=0 back 4"; kept(f) != want {
+		t.Errorf("got %s, want %s", kept(f), want)
+	}
+}

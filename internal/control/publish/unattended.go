@@ -1,0 +1,57 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+)
+
+// republishesAtOnce bounds the starts that no operator has asked for, and that are not overdue.
+const republishesAtOnce = 2
+
+// awaitPlace admits a fresh start of a revision. One that takes over twice as long as the last is waiting
+// for a host, and not using cores, so it gives its place to the next function. Memory still bounds their number.
+func (p *Publisher) awaitPlace(ctx context.Context, r catalog.Revision) (leave func(), err error) {
+	select {
+	case p.republishing <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	free := sync.OnceFunc(func() { <-p.republishing })
+	overdue := time.AfterFunc(min(2*r.Age().Took+p.timing.tick, r.Spec.WarmupTimeout), free)
+	return func() {
+		overdue.Stop()
+		free()
+	}, nil
+}
+
+// whileWanted returns a context that ends, with catalog.ErrOvertaken as its cause, once a start
+// that begins now could no longer take the place of the revision's snapshot.
+func (p *Publisher) whileWanted(ctx context.Context, r catalog.Revision) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	first, id := p.config.Catalog.View(), r.Snapshot.ID()
+	check := func(view *catalog.View) {
+		fn := view.Functions[r.Spec.Name]
+		_, kept := fn.RevisionOf(id)
+		changed := func(name string) bool { return !view.Secrets[name].Updated.Equal(first.Secrets[name].Updated) }
+		if !kept || !fn.InUse(r.Number) || slices.ContainsFunc(r.Spec.SecretsInSnapshot(), changed) {
+			cancel(fmt.Errorf("function %s %w", r.Spec.Name, catalog.ErrOvertaken))
+		}
+	}
+	check(first)
+	go func() {
+		for view := first; ; check(view) {
+			select {
+			case <-view.Stale():
+				view = p.config.Catalog.View()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}

@@ -1,0 +1,77 @@
+package reads
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// Outages describes the calls that failed beyond doubt. It is empty if none did.
+func (r *Record) Outages() string {
+	return r.describe(func(_ string, h *host) string { return h.outage })
+}
+
+// WorseThan says how the start went worse than the one that a revision came from. It is empty if it did not.
+func (r *Record) WorseThan(revision manifest.Function) string {
+	return r.describe(func(to string, h *host) string {
+		before, known := revision.Start.Reads[to]
+		isNew := func(fault string) bool { return !slices.Contains(before.Oddities, fault) }
+		// Only clones' authors name the hosts that start-up needs. A replica may do without one for good.
+		if h.outage != "" && (revision.Cloned() || isNew(h.outage) || before.Answered && !h.Answered) {
+			return h.outage
+		}
+		if at := slices.IndexFunc(h.Oddities, isNew); at >= 0 && (known || !h.Answered) {
+			return h.Oddities[at]
+		}
+		if len(h.Oddities) > 0 && before.Answered && !h.Answered {
+			return h.Oddities[0]
+		}
+		// The total varies with the number of a timer's calls, and the longest answer with how it was acknowledged.
+		if shrank(before.Bytes, h.Bytes) && shrank(before.LongestBytes, h.LongestBytes) {
+			return fmt.Sprintf("so it seems, since its answers cannot be read, and came to %d bytes in place of %d", h.Bytes, before.Bytes)
+		}
+		return ""
+	})
+}
+
+// shrank reports a loss of over a quarter.
+func shrank(before, now int64) bool { return 4*now < 3*before }
+
+func (r *Record) describe(faultOf func(to string, h *host) string) string {
+	r.Seal()
+	var faults []string
+	for _, to := range slices.Sorted(maps.Keys(r.hosts)) {
+		if fault := faultOf(to, r.hosts[to]); fault != "" {
+			faults = append(faults, fmt.Sprintf("a call to %s failed during the warm-up (%s)", to, fault))
+		}
+	}
+	return strings.Join(faults, ", and ")
+}
+
+// Accepted returns what the next start is to be judged against. Oddities that earlier starts were allowed stay allowed.
+func (r *Record) Accepted(earlier map[string]manifest.HostReads) map[string]manifest.HostReads {
+	r.Seal()
+	if len(r.hosts)+len(earlier) == 0 {
+		return nil
+	}
+	accepted := map[string]manifest.HostReads{}
+	for to, h := range r.hosts {
+		got := h.HostReads
+		got.Oddities = nil
+		for _, fault := range slices.Concat(earlier[to].Oddities, h.Oddities, []string{h.outage}) {
+			if fault != "" {
+				got.Oddities = withOddity(got.Oddities, fault)
+			}
+		}
+		accepted[to] = got
+	}
+	for to, got := range earlier {
+		if r.hosts[to] == nil && len(accepted) < mostHosts {
+			accepted[to] = got
+		}
+	}
+	return accepted
+}

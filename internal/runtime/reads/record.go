@@ -1,0 +1,115 @@
+// Package reads records what a start gets from other hosts, and judges it against an earlier start. A program may carry on
+// without its data, so that it became ready is no evidence that it may replace instances which have theirs.
+package reads
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// A record is kept in the catalog, and a wildcard allows any number of hosts.
+const (
+	mostHosts    = 64
+	mostOddities = 16 // for each
+	// otherHosts stands for all beyond mostHosts.
+	otherHosts = "further hosts"
+)
+
+// A Record follows one start. It is safe for concurrent use, and a nil one notes nothing.
+type Record struct {
+	mu     sync.Mutex // guards the rest
+	hosts  map[string]*host
+	open   map[*Conversation]struct{}
+	sealed bool
+}
+
+type host struct {
+	manifest.HostReads
+	outage string // the first, if any
+}
+
+type recordKey struct{}
+
+// WithRecord returns a context under which a runtime notes its start in the record.
+func WithRecord(ctx context.Context) (context.Context, *Record) {
+	r := &Record{}
+	r.Begin()
+	return context.WithValue(ctx, recordKey{}, r), r
+}
+
+// From returns the context's record, or nil.
+func From(ctx context.Context) *Record {
+	r, _ := ctx.Value(recordKey{}).(*Record)
+	return r
+}
+
+// Begin forgets any earlier try at the start.
+func (r *Record) Begin() {
+	if r == nil {
+		return
+	}
+	r.Seal()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hosts, r.open, r.sealed = map[string]*host{}, map[*Conversation]struct{}{}, false
+}
+
+// Seal says that the start is over. A call that is still open has had no answer, and later ones do not count.
+func (r *Record) Seal() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	open := slices.Collect(maps.Keys(r.open))
+	r.open = nil
+	r.mu.Unlock()
+	for _, c := range open {
+		c.End()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sealed = true
+}
+
+// Note records how a call to a host or database has ended.
+func (r *Record) Note(to string, outcome Outcome) {
+	r.edit(to, func(h *host) {
+		switch {
+		case !outcome.Failed():
+			h.Answered = true
+		case !outcome.outage:
+			h.Oddities = withOddity(h.Oddities, outcome.fault)
+		case h.outage == "":
+			h.outage = outcome.fault
+		}
+	})
+}
+
+func withOddity(oddities []string, oddity string) []string {
+	if len(oddities) >= mostOddities || slices.Contains(oddities, oddity) {
+		return oddities
+	}
+	return append(oddities, oddity)
+}
+
+func (r *Record) edit(to string, change func(*host)) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sealed {
+		return
+	}
+	if r.hosts[to] == nil && len(r.hosts) >= mostHosts {
+		to = otherHosts
+	}
+	if r.hosts[to] == nil {
+		r.hosts[to] = &host{}
+	}
+	change(r.hosts[to])
+}

@@ -1,0 +1,25 @@
+# A start that nobody watches is compared with the one before
+
+**Problem.** A renewal or a rotation replaces instances that work. Many programs log a failed load and go on, so readiness proves
+little. Each runtime noted a few kinds of failure, and testers found four ways past them: a rotation, an error from PostgreSQL, a
+failed lookup, and an error on an accepted connection.
+
+**Decision.** `runtime/reads` keeps one record of a start's lookups, connections, calls and statements. Both runtimes fill it, and
+only the publisher judges it. Its summary is stored with the revision, as the standard for the next start. No option was measured;
+they were weighed by the programs that each gets wrong.
+
+| Option | Why not |
+|---|---|
+| Fail on every error | Start-ups meet a 404, a 401 before a login, or "already exists" each time. They could never be renewed. |
+| Allow exactly the deploy's errors | The first deploy makes the table, so only renewals find that it exists. Those answers are always allowed. |
+| Require a call to every host of the deploy | A timer's host, or a database behind a cache, is called in one start and not the next. |
+| Compare the sample's answer, or the log | New data changes both. |
+| Never renew a server that uses TLS | That is most servers, and they would all become replicas. |
+| End TLS in the node | It would need the server's trust, and would break client certificates. |
+
+**What cannot be seen.** Under TLS, `200` with a short list and `503` with a short excuse can be the same number of bytes at the same
+times. No observer outside the process can tell them apart. A loss of data does show as fewer bytes, so that fails the start, even
+though the data may really have shrunk. Keeping the running instances is the safe side, and `forktree snapshot` overrules it.
+
+The total alone would not do, since it grows with the calls that a timer makes during a slow start. Nor would the longest answer,
+which HTTP/2's acknowledgements split at random. Both must have lost a quarter. That share is a guess.
