@@ -35,6 +35,8 @@ type Token struct {
 	CreatedBy string    `json:"created_by"`
 	Expires   time.Time `json:"expires,omitzero"`
 	Revoked   bool      `json:"revoked,omitempty"`
+	// Former has the hashes of the last tokens that had this name, the newest first.
+	Former []string `json:"former,omitempty"`
 }
 
 // A State says whether a token works.

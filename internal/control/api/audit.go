@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -33,8 +32,6 @@ const (
 	auditCopies, sharePatience = 3, time.Second
 	// entryPatience, from a call's beginning, is the longest that its answer waits for its entry to be safe.
 	entryPatience = 2 * time.Second
-	// A node records this many calls with no valid token at once, and then one in each period.
-	strangersBurst, strangersPeriod = 20, 10 * time.Second
 )
 
 // KeepAuditLog stores entries until ctx ends.
@@ -98,35 +95,15 @@ func (c *call) end(answer any, err error) {
 		reason = fmt.Sprintf("revision %d", answer.GetPublished().GetRevision())
 	case *apiv1.ScaleResponse:
 		reason = fmt.Sprintf("%d ready", answer.GetScaleOut().GetReady())
+		if answer.GetScaleOut().GetOutcome() == catalog.OutcomeFailed {
+			outcome = audit.Failed
+		}
 	}
 	if err != nil {
 		outcome, reason = audit.Failed, connect.CodeOf(err).String()
 	}
 	_, _ = c.server.record(c.entry, outcome, reason) // the entry of its beginning stands for it meanwhile
 	c.awaitEntry()
-}
-
-// recordStrangers returns what the guard tells of requests with no valid token. Any use of one that
-// was valid once is recorded. Others' reads are not, and their changes cannot crowd the former out.
-func (s *Server) recordStrangers() func(*http.Request, caller, error) {
-	unknown := rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst)
-	known := rate.NewLimiter(rate.Every(strangersPeriod), strangersBurst)
-	return func(r *http.Request, who caller, why error) {
-		asked, _ := ruleFor(r.Method+" "+r.URL.Path, r)
-		limiter := known
-		switch {
-		case who.name == access.UnknownName:
-			limiter = unknown
-		case asked.change == "":
-			asked.change = "connect"
-		}
-		if asked.change != "" && limiter.Allow() {
-			e := s.newEntry(r, who, asked)
-			e.Pool = audit.Strangers
-			reason, _, _ := strings.Cut(plainError(why).Error(), ";") // without the advice
-			_, _ = s.record(e, audit.Refused, reason)
-		}
-	}
 }
 
 // auditedText names the only fields whose text is recorded. Bytes never are.
@@ -142,6 +119,9 @@ func detailsOf(request any) string {
 		return ""
 	}
 	var words []string
+	if scale, ok := request.(*apiv1.ScaleRequest); ok && scale.Instances == 0 && len(scale.Nodes) == 0 {
+		words = []string{"instances=0"} // which a message does not have
+	}
 	m, fields := message.ProtoReflect(), message.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if field := fields.Get(i); m.Has(field) && !slices.Contains(unaudited, field.Name()) {

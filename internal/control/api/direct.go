@@ -149,7 +149,14 @@ func callsToRevision(r catalog.Revision, statuses []*apiv1.NodeStatusResponse) [
 
 func (s *Server) callDirect(ctx context.Context, call directCall) (result directResult) {
 	if call.Node == s.config.Name {
-		return s.runDirect(ctx, call)
+		ran := make(chan directResult, 1)
+		go func() { ran <- s.runDirect(ctx, call) }() // which waits for a handler that does not notice the hang-up
+		select {
+		case result = <-ran:
+			return result
+		case <-ctx.Done():
+			return directResult{Error: plainError(context.Cause(ctx)).Error()}
+		}
 	}
 	encoded, _ := cbor.Marshal(call) // strings, bytes and a number cannot fail
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, peerURL(call.Node)+directPeerPath, bytes.NewReader(encoded))

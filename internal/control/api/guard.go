@@ -104,6 +104,7 @@ func (g guard) viewers(next http.Handler) http.Handler {
 			who, err = g.bySession(cookie.Value)
 		}
 		if err != nil {
+			g.refused(r, who, err)
 			refuse(w, r, err)
 			return
 		}

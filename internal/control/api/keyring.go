@@ -47,6 +47,9 @@ func (k *catalogKeyring) issuer(view *catalog.View) access.Issuer {
 func (k *catalogKeyring) find(hash string) (caller, error) {
 	view := k.config.Catalog.View()
 	for _, token := range view.Tokens {
+		if slices.Contains(token.Former, hash) {
+			return caller{name: token.Name}, errUnknownToken()
+		}
 		if token.Hash != hash || !access.Admin.Includes(token.Role) {
 			continue
 		}

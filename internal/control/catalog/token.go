@@ -14,14 +14,20 @@ import (
 // maxTokens bounds what every node holds. Those that no longer work are kept until their place is needed, so that their use has a name.
 const maxTokens = 1024
 
+// maxFormer bounds access.Token.Former.
+const maxFormer = 8
+
 // PutToken adds a token. It replaces one of the same name only if that is no longer valid.
 func (c *Catalog) PutToken(ctx context.Context, cmd Command, token access.Token, valid func(access.Token) bool) error {
 	return c.changeToken(ctx, cmd, token.Name, func(tokens map[string]access.Token) ([]clientv3.Op, error) {
-		writes := []clientv3.Op{put(tokensPrefix+token.Name, token)}
 		old, exists := tokens[token.Name]
 		if exists && valid(old) {
 			return nil, fmt.Errorf("a token is named %s already; revoke it first, or choose another name", token.Name)
 		}
+		if token.Former = nil; exists {
+			token.Former = append([]string{old.Hash}, old.Former[:min(len(old.Former), maxFormer-1)]...)
+		}
+		writes := []clientv3.Op{put(tokensPrefix+token.Name, token)}
 		if exists || len(tokens) < maxTokens {
 			return writes, nil
 		}
