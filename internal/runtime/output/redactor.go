@@ -2,8 +2,8 @@ package output
 
 import (
 	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +16,7 @@ const (
 	minHiddenBytes = 6
 	// maxHiddenBytes bounds what is remembered. Past it nothing is shown, since
 	// to forget a secret would be to show it.
-	maxHiddenBytes = 8 << 20
+	maxHiddenBytes = 32 << 20
 	hiddenMark     = "[secret]"
 	withheld       = "[withheld: there are too many secrets to search for]"
 )
@@ -61,8 +61,15 @@ func (r *Redactor) Hide(secret []byte) {
 func spellings(plain string) []string {
 	quoted := strconv.Quote(plain)
 	inJSON, _ := json.Marshal(plain) // a string cannot fail
-	inHex := hex.EncodeToString([]byte(plain))
-	all := []string{plain, quoted[1 : len(quoted)-1], string(inJSON[1 : len(inJSON)-1]), inHex, strings.ToUpper(inHex)}
+	all := []string{plain, quoted[1 : len(quoted)-1], string(inJSON[1 : len(inJSON)-1])}
+	// Languages print an array of bytes as numbers.
+	for _, numbers := range []string{fmt.Sprintf("% x", plain), fmt.Sprintf("% X", plain), strings.Trim(fmt.Sprint([]byte(plain)), "[]")} {
+		for _, separator := range []string{"", " ", ":", ",", ", "} {
+			all = append(all, strings.ReplaceAll(numbers, " ", separator))
+		}
+	}
+	const shownByNode = 50 // bytes of a longer Buffer
+	all = append(all, fmt.Sprintf("% x", plain[:min(len(plain), shownByNode)]))
 	// Inside longer text, as in Basic authentication, base64 can begin at any of
 	// three offsets. The characters at either end are shared with that text.
 	for offset := range 3 {

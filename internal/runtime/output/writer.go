@@ -100,6 +100,19 @@ func (o *Writer) take(text []byte) (flood bool) {
 	return o.writes > calmWrites
 }
 
+// End is for when the process has gone. It passes on a last line that has no newline, which may stop in the middle of a secret.
+func (o *Writer) End() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.length > MaxLineBytes {
+		o.emit(time.Now(), o.line, o.length)
+	} else if o.length > 0 {
+		line := o.redact(string(o.line), true)
+		o.emit(time.Now(), []byte(line), len(line))
+	}
+	o.line, o.length = nil, 0
+}
+
 func isNote(text []byte) bool {
 	return bytes.HasPrefix(text, []byte(notePrefix)) && bytes.IndexByte(text, '\n') == len(text)-1
 }

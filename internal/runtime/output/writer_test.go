@@ -87,3 +87,28 @@ func TestAFloodIsHeldBack(t *testing.T) {
 		})
 	}
 }
+
+func TestSecretIsHiddenWhenItsBytesArePrintedAsNumbers(t *testing.T) {
+	var r Redactor
+	r.Hide([]byte("sk9-zq"))
+	for printed, want := range map[string]string{
+		"<Buffer 73 6b 39 2d 7a 71>": "<Buffer [secret]>", "73:6B:39:2D:7A:71": "[secret]", "[115 107 57 45 122 113]": "[[secret]]",
+		"[115, 107, 57, 45, 122, 113]": "[[secret]]", `"data":[115,107,57,45,122,113]`: `"data":[[secret]]`,
+	} {
+		if got := r.Redact(printed); got != want {
+			t.Errorf("%s was logged as %s", printed, got)
+		}
+	}
+}
+
+func TestLastLineNeedsNoNewline(t *testing.T) {
+	w, kept := NewWriter(slog.New(slog.DiscardHandler)), ""
+	w.Label("shop", "a", func(_, _, line string) { kept += line })
+	w.Hide([]byte("hunter2"))
+	fmt.Fprint(w, "no licence for hunt")
+	w.End()
+	w.End()
+	if want := "no licence for [secret]"; kept != want || w.LastWords() != want {
+		t.Errorf("the log has %q, and the last words are %q", kept, w.LastWords())
+	}
+}

@@ -60,6 +60,7 @@ func (r *wasmRuntime) spawn() (*process, error) {
 	go func() {
 		defer r.running.Done()
 		_ = cmd.Wait() // a worker never ends well
+		p.output.End()
 		p.exit = cmd.ProcessState.String()
 		p.kill(nil)
 		close(p.gone)
