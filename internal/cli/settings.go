@@ -147,5 +147,9 @@ func (s settings) save() error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, settingsFile), text, 0o600)
+	path := filepath.Join(dir, settingsFile)
+	if err := os.Chmod(path, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) { // WriteFile sets only a new file's mode
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
 }
