@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	dotenvName   = regexp.MustCompile(`(?i)^#?\.envs?($|[^a-z])`) // editors' copies too, such as .env~ and #.env#
-	templateName = regexp.MustCompile(`(?i)[._-](examples?|samples?|template|tmpl|tpl|dist|defaults?|schema)($|[._-])`)
+	dotenvName   = regexp.MustCompile(`(?i)^#?\.env(s|rc)?($|[^a-z])|\.env[~#]?$`) // editors' copies too, such as .env~ and #.env#
+	templateName = regexp.MustCompile(`(?i)(^|[._-])(examples?|samples?|template|tmpl|tpl|dist|defaults?|schema)($|[._-])`)
 	localName    = regexp.MustCompile(`(?i)[._-]local$`) // a template's filled-in copy
 	inPackage    = regexp.MustCompile(`(^|/)((node_modules|site-packages|dist-packages|vendor|gems)/[^/]+|\.git)/`)
 )

@@ -74,6 +74,8 @@ func TestWhatShips(t *testing.T) {
 		"ship":             {files: "a node_modules/b", docker: "node_modules", ship: "./node_modules/", want: "a node_modules/b"},
 
 		"dotenvs":          {files: ".env .env.local api/.env.production", refused: "ship: [.env, .env.local, api/.env.production]"},
+		"other dotenvs":    {files: ".envrc a/prod.env example.env next-env.d.ts", refused: "ship: [.envrc, a/prod.env]"},
+		"others named":     {files: ".envrc a/prod.env", ship: "a/prod.env", docker: ".envrc", want: "a/prod.env"},
 		"dotenv below":     {files: ".env api/.env", docker: ".env", refused: `put the line "api/.env" in`},
 		"dotenv by folder": {files: "api/.env", docker: "*\n!api", refused: "api/.env may hold secrets"},
 		"dotenv excepted":  {files: ".env api/.env", forktree: "**/.env\n!.env", want: ".env"},
