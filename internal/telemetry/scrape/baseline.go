@@ -1,6 +1,7 @@
 package scrape
 
 import (
+	"cmp"
 	"strings"
 
 	dto "github.com/prometheus/client_model/go"
@@ -76,16 +77,23 @@ func totalsOf(m *dto.Metric) (totals []float64) {
 
 // changeTotals visits a counter's value, or else the count, the sum and any buckets. A gauge has no totals.
 func changeTotals(m *dto.Metric, change func(float64) float64) {
-	count := func(n uint64) *uint64 { return new(uint64(change(float64(n)))) }
 	switch h, s := m.Histogram, m.Summary; {
 	case m.Counter != nil:
-		m.Counter.Value = new(change(m.Counter.GetValue()))
+		changeTotal(m.Counter.Value, change)
 	case s != nil:
-		s.SampleCount, s.SampleSum = count(s.GetSampleCount()), new(change(s.GetSampleSum()))
+		changeTotal(s.SampleCount, change)
+		changeTotal(s.SampleSum, change)
 	case h != nil && h.SampleCountFloat == nil:
-		h.SampleCount, h.SampleSum = count(h.GetSampleCount()), new(change(h.GetSampleSum()))
+		changeTotal(h.SampleCount, change)
+		changeTotal(h.SampleSum, change)
 		for _, bucket := range h.Bucket {
-			bucket.CumulativeCount = count(bucket.GetCumulativeCount())
+			changeTotal(bucket.CumulativeCount, change)
 		}
 	}
+}
+
+// changeTotal visits an absent one as 0, and leaves it absent.
+func changeTotal[T uint64 | float64](total *T, change func(float64) float64) {
+	total = cmp.Or(total, new(T))
+	*total = T(change(float64(*total)))
 }

@@ -121,13 +121,31 @@ func join(families []*dto.MetricFamily) []byte {
 			continue
 		}
 		disputed := slices.ContainsFunc(namesOf(f), func(name string) bool { return users[name] > 1 })
-		for line := range bytes.Lines(part.Bytes()) {
+		for _, line := range withoutAbsent(f, part.Bytes()) {
 			if !disputed || line[0] != '#' {
 				page.Write(line)
 			}
 		}
 	}
 	return page.Bytes()
+}
+
+// withoutAbsent returns the lines of a family's text. The writer gives each summary and histogram a sum and a count, even if it had none.
+func withoutAbsent(f *dto.MetricFamily, text []byte) [][]byte {
+	var sums, counts int // so far
+	return slices.DeleteFunc(slices.Collect(bytes.Lines(text)), func(line []byte) bool {
+		switch name, _, _ := bytes.Cut(line, []byte("{")); string(name) {
+		case f.GetName() + "_sum":
+			h, s := cmp.Or(f.Metric[sums].Histogram, &dto.Histogram{}), cmp.Or(f.Metric[sums].Summary, &dto.Summary{})
+			sums++
+			return h.SampleSum == nil && s.SampleSum == nil
+		case f.GetName() + "_count":
+			h, s := cmp.Or(f.Metric[counts].Histogram, &dto.Histogram{}), cmp.Or(f.Metric[counts].Summary, &dto.Summary{})
+			counts++
+			return h.SampleCount == nil && h.SampleCountFloat == nil && s.SampleCount == nil
+		}
+		return false
+	})
 }
 
 func compareFamilies(a, b *dto.MetricFamily) int {

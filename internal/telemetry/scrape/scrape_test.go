@@ -122,3 +122,14 @@ s_count %[1]d
 		expect(t, serve(t, clone), fmt.Sprint(`c{instance="a"} `, n), fmt.Sprint(`h_count{instance="a"} `, n))
 	}
 }
+
+func TestSumThatAPageLacksIsNotMadeUp(t *testing.T) {
+	const page = "# TYPE wait summary\nwait_count 5\n# TYPE size histogram\nsize_bucket{le=\"+Inf\"} 5\nsize_count 5\n"
+	clone := target("clone", new(page))
+	clone.Inherited([]byte(strings.ReplaceAll(page, "5", "2")))
+	got := serve(t, target("replica", new(page)), clone, target("whole", new(page+"size_sum 7\n")))
+	expect(t, got, `wait_count{instance="replica"} 5`, `size_count{instance="clone"} 3`, `size_sum{instance="whole"} 7`)
+	if strings.Count(got, "_sum") != 1 {
+		t.Errorf("the page has sums that no instance gave:\n%s", got)
+	}
+}

@@ -80,7 +80,7 @@ func parse(page []byte, labels []*dto.LabelPair) ([]*dto.MetricFamily, error) {
 	}
 	for name, family := range byName {
 		if isReservedName(name) {
-			return nil, fmt.Errorf("the name %.100q is reserved for forktree or Prometheus", name)
+			return nil, errors.New("it has a name that is reserved for forktree or Prometheus, such as up, or one that begins with forktree_")
 		}
 		for _, m := range family.Metric {
 			m.Label, m.TimestampMs = relabel(m.Label, labels), nil
