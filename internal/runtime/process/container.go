@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,9 +10,9 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
+	"github.com/moby/sys/signal"
 	"github.com/moby/sys/user"
 	"golang.org/x/sys/unix"
 
@@ -34,6 +35,8 @@ var addedPaths = []string{hostsPath, "etc/hostname", jail.ResolvConf, warmupPath
 
 // A container is an image whose server is to be started: once as a parent, or many times as replicas.
 type container struct {
+	stopSignal unix.Signal
+
 	bundle  oci.Bundle
 	account warden.Account
 	home    string
@@ -111,6 +114,9 @@ func (c *container) prepare(tree *rootfs.Tree, own warden.Account) error {
 	if err != nil {
 		return fmt.Errorf("the image's User is %q: %w", c.bundle.Config.User, err)
 	}
+	if c.stopSignal, err = signal.ParseSignal(cmp.Or(c.bundle.Config.StopSignal, "TERM")); err != nil {
+		return fmt.Errorf("the image's StopSignal is %q, which is no signal", c.bundle.Config.StopSignal)
+	}
 	for _, folder := range warden.ImageMounts {
 		tree.MountPoint(folder)
 	}
@@ -184,7 +190,7 @@ func (c *container) complete(order *warden.Order) {
 	if len(order.Argv) == 0 {
 		order.Argv = slices.Concat(c.bundle.Config.Entrypoint, c.bundle.Config.Cmd)
 	}
-	order.Dir, order.StopSignal = c.dir(), c.stopSignal()
+	order.Dir, order.StopSignal = c.dir(), c.stopSignal
 }
 
 // recordParent returns the contents as a parent is to read them.
@@ -261,15 +267,6 @@ func jailsName(tree *rootfs.Tree, name string) string {
 		name = path.Join(dir, path.Base(name))
 	}
 	return warden.ImageRoot + path.Clean(name)
-}
-
-// stopSignal returns 0 for the usual one.
-func (c *container) stopSignal() unix.Signal {
-	name := strings.ToUpper(c.bundle.Config.StopSignal)
-	if number, err := strconv.Atoi(name); err == nil {
-		return unix.Signal(number)
-	}
-	return unix.SignalNum("SIG" + strings.TrimPrefix(name, "SIG"))
 }
 
 // serversName turns the jail's name for a file into the server's.

@@ -143,12 +143,16 @@ func TestWorkingFolderCannotLieOutsideTheImage(t *testing.T) {
 
 func TestImageIsStoppedWithItsOwnSignal(t *testing.T) {
 	t.Parallel()
-	s := warmImage(t, v1.Config{StopSignal: "SIGQUIT"}, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)`)
-	in := s.clone(s.whole())
-	in.Stop()
-	if <-in.Gone(); in.CutOff() != "" {
-		t.Error(in.CutOff())
+	for _, name := range []string{"SIGQUIT", "SIGRTMIN+3"} {
+		s := warmImage(t, v1.Config{StopSignal: name}, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)`)
+		in := s.clone(s.whole())
+		in.Stop()
+		if <-in.Gone(); in.CutOff() != "" {
+			t.Error(name, in.CutOff())
+		}
 	}
+	fn, artifact := unrulyImage(t, v1.Config{StopSignal: "SIGNOPE"}, "pass")
+	refusedFor("which is no signal")(t, fn, artifact)
 }
 
 func TestCloneOfAnImageHasItsParentsState(t *testing.T) {

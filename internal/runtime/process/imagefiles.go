@@ -58,7 +58,7 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 	inodes, copies := planCopies(parent, held, warn)
 	saved := savedImage{
 		Start: c.start, BundleBytes: c.original.Size(), InodeShift: rootfs.InodeShift,
-		Inodes: inodes, Copies: copies, ReadOnly: slices.Sorted(maps.Values(c.volumes)), StopSignal: c.stopSignal(),
+		Inodes: inodes, Copies: copies, ReadOnly: slices.Sorted(maps.Values(c.volumes)), StopSignal: c.stopSignal,
 	}
 	return errors.Join(writeJSON(j.Root, savedImagePath, saved), j.Root.WriteFile(indexPath, c.index, 0o600))
 }

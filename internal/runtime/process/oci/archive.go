@@ -3,6 +3,7 @@ package oci
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -141,13 +142,21 @@ func imageIn(d v1.Descriptor, readIndex func(v1.Descriptor) (*v1.IndexManifest, 
 		if err != nil {
 			return d, err
 		}
-		first := slices.IndexFunc(index.Manifests, func(d v1.Descriptor) bool { return !isForeign(d) })
-		if first < 0 {
+		own := slices.DeleteFunc(slices.Clone(index.Manifests), isForeign)
+		if len(own) == 0 {
 			return d, fmt.Errorf("it has no image for %v", platform)
 		}
-		d = index.Manifests[first]
+		d = slices.MinFunc(own, func(a, b v1.Descriptor) int { return cmp.Compare(levelOf(a), levelOf(b)) }) // every node must run it
 	}
 	return d, nil
+}
+
+// levelOf says how much an image asks of a processor, as in amd64/v3. With no variant it is the least.
+func levelOf(d v1.Descriptor) (level float64) {
+	if d.Platform != nil {
+		_, _ = fmt.Sscanf(d.Platform.Variant, "v%f", &level)
+	}
+	return level
 }
 
 // isForeign is true of another platform's image, and of what is no image, such as the attestations and

@@ -129,8 +129,8 @@ func credentials(ctx context.Context, reference string) ([]byte, error) {
 // isCredentials tells the two things that Pack returns apart.
 func isCredentials(packed []byte) bool { return len(packed) == 0 || packed[0] == '{' }
 
-func parse(reference string) (name.Reference, error) {
-	ref, err := name.ParseReference(reference)
+func parse(reference string, options ...name.Option) (name.Reference, error) {
+	ref, err := name.ParseReference(reference, options...)
 	if err != nil {
 		return nil, fmt.Errorf("%q is not an image; write registry/name:tag, or the path of an OCI layout or an archive, such as ./image.tar", reference)
 	}

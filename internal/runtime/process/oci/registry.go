@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 
 	"github.com/google/go-containerregistry/pkg/authn"
@@ -24,10 +25,14 @@ const maxConfigBytes = 16 << 20
 // library turns to HTTP for a private address whose TLS fails, which anybody on the path can cause.
 type tlsOnly struct{ excused []string }
 
+func (t tlsOnly) excuses(to *url.URL) bool {
+	address, _ := netip.ParseAddr(to.Hostname()) // a name is no loopback address
+	return to.Hostname() == "localhost" || address.IsLoopback() || slices.Contains(t.excused, to.Host)
+}
+
 func (t tlsOnly) RoundTrip(request *http.Request) (*http.Response, error) {
 	to := request.URL
-	address, _ := netip.ParseAddr(to.Hostname()) // a name is no loopback address
-	if to.Scheme == "https" || to.Hostname() == "localhost" || address.IsLoopback() || slices.Contains(t.excused, to.Host) {
+	if to.Scheme == "https" || t.excuses(to) {
 		return remote.DefaultTransport.RoundTrip(request)
 	}
 	if request.Body != nil {
@@ -65,6 +70,9 @@ func pullImage(ctx context.Context, puller *remote.Puller, repository name.Repos
 // fromRegistry uses the node's own credential files if the client had none.
 func fromRegistry(ctx context.Context, reference string, credentials []byte, insecure []string) (source, error) {
 	ref, err := parse(reference)
+	if err == nil && (tlsOnly{insecure}).excuses(&url.URL{Host: ref.Context().RegistryStr()}) {
+		ref, err = parse(reference, name.Insecure) // or the library would not try HTTP
+	}
 	if err != nil {
 		return source{}, err
 	}

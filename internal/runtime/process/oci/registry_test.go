@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/types"
+
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
@@ -63,5 +66,38 @@ func TestConfigurationThatIsTooLargeIsNotRead(t *testing.T) {
 	_, err := fromRegistry(t.Context(), registry.Listener.Addr().String()+"/shop:1", []byte(`{"username": "deployer", "password": "canary"}`), nil)
 	if err == nil || !strings.Contains(err.Error(), "its configuration has") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRegistryThatIsExcusedIsAskedWithoutTLSAtAnyAddress(t *testing.T) {
+	if !testenv.Isolated(t) {
+		return
+	}
+	if out, err := exec.Command(testenv.Tool(t, "ip"), "address", "add", "100.64.0.1/32", "dev", "lo").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for host, excused := range map[string][]string{"100.64.0.1:5000": {"100.64.0.1:5000"}, "127.0.0.2:5000": nil} {
+		listener, err := net.Listen("tcp", host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no such shop", http.StatusNotFound) }))
+		if _, err := fromRegistry(t.Context(), host+"/shop:1", []byte("{}"), excused); !strings.Contains(fmt.Sprint(err), "no such shop") {
+			t.Errorf("%s was not reached: %v", host, err)
+		}
+	}
+}
+
+func TestIndexGivesTheImageThatEveryProcessorRuns(t *testing.T) {
+	index := &v1.IndexManifest{}
+	for _, variant := range []string{"v10", "v3", "v2", "v4"} {
+		own := platform
+		own.Variant = variant
+		index.Manifests = append(index.Manifests, v1.Descriptor{MediaType: types.OCIManifestSchema1, Platform: &own})
+	}
+	got, err := imageIn(v1.Descriptor{MediaType: types.OCIImageIndex}, func(v1.Descriptor) (*v1.IndexManifest, error) { return index, nil })
+	if err != nil || got.Platform.Variant != "v2" {
+		t.Errorf("got %v, %v", got.Platform, err)
 	}
 }
