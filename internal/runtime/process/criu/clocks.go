@@ -85,9 +85,7 @@ func advance(image *crit.CriuImage, by time.Duration) (timed bool) {
 				*clock.TvSec, *clock.TvNsec = uint64(now.Unix()), uint64(now.Nanosecond())
 			}
 		case *fdinfo.FileEntry:
-			if t := e.Tfd; t != nil {
-				countDown(t.Vsec, t.Vnsec, time.Nanosecond)
-			}
+			timed = e.Tfd != nil && advanceTimerfd(e.Tfd, by) || timed
 		case *core.CoreEntry:
 			if t := e.GetTc().GetTimers().GetReal(); t != nil {
 				if countDown(t.Vsec, t.Vusec, time.Microsecond); *t.Vsec+*t.Vusec > 0 && *t.Isec+*t.Iusec == 0 {

@@ -59,6 +59,8 @@ func readUnsaved(cell *jail.Cell, loops []LoopEnd) (options []SocketOption, err 
 				options = append(options, set...)
 				return err
 			})
+		} else if name == "anon_inode:[timerfd]" {
+			_ = unix.TimerfdGettime(fd, &unix.ItimerSpec{}) // so that one with a tick waiting shows when its next is due
 		} else if name == "anon_inode:[eventfd]" {
 			info, _ := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
 			semaphore = semaphore || bytes.Contains(info, []byte("eventfd-semaphore: 1")) // shown since Linux 6.5
