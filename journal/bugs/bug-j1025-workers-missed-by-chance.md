@@ -1,6 +1,6 @@
 # J1025: a hook misses sound workers by chance, which refuses a quarter of the deploys of nginx with four workers
 
-Open. Found by a model testing programs and connectors from outside.
+Found by a model testing programs and connectors from outside.
 
 **How it showed.** The server is nginx 1.22 alone, with `worker_processes 4` and `server { listen 8080; return 200; }`, and the manifest names a
 `before_checkpoint`. Of 60 deploys on two nodes that shared three cores with other work, 15 were refused: "the before-checkpoint hook did not reach processes that
@@ -12,3 +12,7 @@ code, so by reading it fails as often. `after_clone` misses workers too, with no
 **Cause,** by reading. `gather` (internal/runtime/process/workers.go) sends a worker SIGSTOP, and dials again without waiting until it has stopped. nginx waits with
 `EPOLLEXCLUSIVE`, so the kernel may wake only that worker, which then stops. The server rests with the connection unaccepted, and `gather` takes that to mean
 that there are no more workers.
+
+**Fix.** `gather` waits until the worker has stopped. The cost to a start was not measured.
+
+**Test.** `TestHookFindsEachWorkerThatWaitsExclusively`.

@@ -110,7 +110,7 @@ func (in *instance) gather(l listeners) map[jail.Process]jail.Conn {
 			continue
 		}
 		workers[p], found[p.PID] = conn, true
-		in.cell.Signal(p, unix.SIGSTOP)
+		in.cell.Suspend(p, acceptLimit) // or the kernel might wake it alone for the next connection
 		defer in.cell.Signal(p, unix.SIGCONT)
 		for _, name := range l.onPort[p.PID] {
 			delete(unreached, name)
