@@ -78,6 +78,17 @@ func TestTransactionFollowsItsOwnChangeOfTheSchema(t *testing.T) {
 	must(t, tx.Rollback())
 }
 
+// A database that is restored from a dump has other numbers for its types.
+func TestStatementOutlivesTheNumberOfItsType(t *testing.T) {
+	l := newNode(t, 1).start("r", false)
+	for range 2 {
+		run(t, l, "DROP TYPE IF EXISTS state; CREATE TYPE state AS ENUM ('paid')")
+		if got := ask(t, l, "SELECT $1::state", "paid"); got != "paid" {
+			t.Errorf("got %s", got)
+		}
+	}
+}
+
 func TestAddressChoosesTheExecModeUnlessTheProgramDoes(t *testing.T) {
 	n := newNode(t, 1)
 	n.more = "&default_query_exec_mode=simple_protocol"

@@ -42,20 +42,15 @@ func (guard) TraceBatchStart(ctx context.Context, conn *pgx.Conn, batch pgx.Trac
 }
 
 // leavesState lets a batch's statements prepare their session for each other, but not for a later one.
-func leavesState(batch *pgx.Batch) (leaves bool) {
+func leavesState(batch *pgx.Batch) bool {
 	if batch == nil {
 		return false
 	}
-	locked := false
-	for _, query := range batch.QueuedQueries {
-		leaves = sqltext.LeavesState(query.SQL)
-		if text := strings.ToLower(query.SQL); strings.Contains(text, "advisory_unlock") {
-			locked = false
-		} else if leaves && strings.Contains(text, "advisory_lock") {
-			locked = true
-		}
+	texts := make([]string, batch.Len())
+	for i, query := range batch.QueuedQueries {
+		texts[i] = query.SQL
 	}
-	return leaves || locked
+	return sqltext.LeavesState(texts...)
 }
 
 func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {

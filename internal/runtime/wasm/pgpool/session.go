@@ -1,6 +1,7 @@
 package pgpool
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -45,6 +47,9 @@ type session struct {
 	guard string
 	// localGuard is the message that does so there, for one transaction at a time.
 	localGuard []byte
+	// settings are statements that bring back those with which the session was opened. Behind a pooler,
+	// which applies an address's by SET, DISCARD ALL does not. Elsewhere there are none.
+	settings string
 }
 
 // reportedParameters are those that a server announces and a driver may rely on.
@@ -52,6 +57,9 @@ var reportedParameters = []string{
 	"server_version", "server_encoding", "client_encoding", "standard_conforming_strings",
 	"integer_datetimes", "DateStyle", "IntervalStyle", "TimeZone", "default_transaction_read_only", "in_hot_standby",
 }
+
+// pooledParameters are those that a pooler keeps for each of its clients.
+var pooledParameters = []string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone", "application_name"}
 
 // connect opens a session. Its errors hold nothing of the address.
 func connect(database, address, application string, idleLimit time.Duration) (*session, error) {
@@ -108,15 +116,22 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 	const setting = "idle_in_transaction_session_timeout"
 	millis := min(idleLimit.Milliseconds(), 1<<31-1)
 	// A pooler gives its client a process id of its own making.
-	const query = "SELECT CASE WHEN pg_backend_pid() = %d THEN set_config('%s', '%d', false) END WHERE current_setting('%[2]s') = '0'"
-	set := s.ExecParams(ctx, fmt.Sprintf(query, s.PID(), setting, millis), nil, nil, nil, nil).Read()
-	if s.limited = len(set.Rows) > 0; s.limited && set.Rows[0][0] != nil {
+	const query = `SELECT direct, unset, CASE WHEN direct AND unset THEN set_config('%[2]s', '%[3]d', false) END
+		FROM (SELECT pg_backend_pid() = %[1]d AS direct, current_setting('%[2]s') = '0' AS unset OFFSET 0) AS facts`
+	facts := s.ExecParams(ctx, fmt.Sprintf(query, s.PID(), setting, millis), nil, nil, nil, nil).Read()
+	if facts.Err != nil || len(facts.Rows) != 1 || len(facts.Rows[0]) < 2 {
+		return cmp.Or(facts.Err, io.ErrUnexpectedEOF)
+	}
+	direct := string(facts.Rows[0][0]) == "t"
+	if s.limited = string(facts.Rows[0][1]) == "t"; s.limited && direct {
 		s.guard = fmt.Sprintf("SET %s = %d", setting, millis)
 	} else if s.limited {
 		s.localGuard, _ = (&pgproto3.Query{String: fmt.Sprintf("SET LOCAL %s = %d", setting, millis)}).Encode(nil)
 	}
-	if set.Err != nil {
-		return set.Err
+	for _, name := range pooledParameters {
+		if value := s.ParameterStatus(name); value != "" && !direct {
+			s.settings += fmt.Sprintf("SET %s = E'%s';", name, strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(value))
+		}
 	}
 	return s.handOver(ctx)
 }
@@ -150,7 +165,7 @@ func (s *session) clean(inTransaction bool) error {
 	defer cancel()
 	// A fresh deadline also undoes the one that ended the loan's calls.
 	_ = s.Conn().SetDeadline(time.Now().Add(tidyTimeout)) // fails only when closed, and then so does Flush
-	statements := []string{"ROLLBACK", "DISCARD ALL", s.guard}
+	statements := []string{"ROLLBACK", "DISCARD ALL", s.settings + s.guard}
 	if !inTransaction {
 		statements = statements[1:]
 	}
@@ -204,6 +219,8 @@ func (s *session) close(busy bool) {
 	if !busy { // otherwise half a message may have been sent
 		s.Frontend().Send(&pgproto3.Terminate{})
 		_ = s.Frontend().Flush()
+	} else {
+		_ = s.CancelRequest(ctx) // a pooler forgets a client at the end of its input
 	}
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite()
