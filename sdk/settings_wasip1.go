@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"reflect"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -104,7 +103,7 @@ func limitsOf(t *http.Transport, r *http.Request) string {
 	case idle != http.DefaultMaxIdleConnsPerHost:
 		limits.Resends = uint16(min(idle, mostResends))
 	}
-	if r.Body != nil && r.Body != http.NoBody && r.GetBody == nil && isIdempotent(r) {
+	if r.Body != nil && r.Body != http.NoBody && r.GetBody == nil {
 		limits.Flags |= abi.NoRewind
 	}
 	if strings.Contains(r.URL.RawQuery, "#") {
@@ -114,12 +113,6 @@ func limitsOf(t *http.Transport, r *http.Request) string {
 		return ""
 	}
 	return limits.String()
-}
-
-// isIdempotent reports whether net/http would send r again after the host may have had it, given its body.
-func isIdempotent(r *http.Request) bool {
-	return slices.Contains([]string{"", http.MethodGet, http.MethodHead, http.MethodOptions, http.MethodTrace}, r.Method) ||
-		r.Header["Idempotency-Key"] != nil || r.Header["X-Idempotency-Key"] != nil
 }
 
 // ownProtocols is the one key in the TLSNextProto that the SDK gives to the default transport, and so to its clones.

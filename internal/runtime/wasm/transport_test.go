@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -299,5 +301,35 @@ func TestNodeOffersHTTP2OnlyIfTheTransportWould(t *testing.T) {
 		if got := <-offered; strings.Contains(got, "h2") != want {
 			t.Errorf("%s: the node offered %s", kind, got)
 		}
+	}
+}
+
+func TestPostThatCannotBeRewoundIsSentOnceInHTTP2(t *testing.T) {
+	if !testenv.Isolated(t) {
+		return
+	}
+	var charges atomic.Int32
+	server := httptest.NewUnstartedServer(nil)
+	server.EnableHTTP2 = true
+	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+		io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
+		frames := http2.NewFramer(conn, conn)
+		frames.WriteSettings()
+		for frame, err := frames.ReadFrame(); err == nil && charges.Load() < 3; frame, err = frames.ReadFrame() {
+			if data, ok := frame.(*http2.DataFrame); ok && data.StreamEnded() {
+				charges.Add(1)
+				frames.WriteRSTStream(data.StreamID, http2.ErrCodeProtocol)
+			}
+		}
+	}}
+	server.StartTLS()
+	defer server.Close()
+	roots := filepath.Join(t.TempDir(), "roots")
+	os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600)
+	t.Setenv("SSL_CERT_FILE", roots)
+	s := unruly(t)
+	s.fn.AllowHosts = []string{server.Listener.Addr().String()}
+	if answer := get(t, s.clone(t), "/transport?kind=default&twist=charge&url="+server.URL); charges.Load() != 1 {
+		t.Errorf("the host was charged %d times, and the function got %s", charges.Load(), answer)
 	}
 }

@@ -57,8 +57,10 @@ func callByTransport(r *http.Request) (*http.Response, error) {
 	case "new":
 		client.Transport = transports[r.FormValue("kind")].Clone()
 	case "stream":
-		request.Method, request.Body = http.MethodPost, io.NopCloser(strings.NewReader("cents=9500"))
 		request.Header.Set("Idempotency-Key", "7")
+		fallthrough
+	case "charge":
+		request.Method, request.Body = http.MethodPost, io.NopCloser(strings.NewReader("cents=9500"))
 	case "hash":
 		request.URL.RawQuery, request.URL.Fragment = "seat=#7&row=2", "top"
 	case "opaque":
