@@ -6,7 +6,7 @@ const (
 	defaultMaxBodyBytes = 1 << 20
 
 	maxStreamGrace = time.Hour
-	// MaxStreams leaves room for every lane among the 4096 files that a server may open.
+	// MaxStreams is the most that one instance holds open.
 	MaxStreams = 3000
 )
 

@@ -109,7 +109,7 @@ func writeForAll(root *os.Root, name string, content []byte) error {
 
 // serverOrder returns the order that starts the function's command. c may be nil.
 func serverOrder(fn manifest.Function, c *container, env map[string]string) warden.Order {
-	order := warden.Order{Argv: fn.Command, Server: true, Account: c.accountOr(fn), MemoryLimit: fn.MemoryLimitBytes}
+	order := warden.Order{Argv: fn.Command, Server: true, Account: c.accountOr(fn), MemoryLimit: fn.MemoryLimitBytes, MoreFiles: requestsFiles(fn)}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		order.Env = append(order.Env, name+"="+env[name])
 	}
@@ -117,6 +117,13 @@ func serverOrder(fn manifest.Function, c *container, env map[string]string) ward
 		c.complete(&order)
 	}
 	return order
+}
+
+// requestsFiles let each request that the node may give a server have its own connection, and the four that it may open to a host.
+func requestsFiles(fn manifest.Function) uint64 {
+	const perRequest = 5
+	streams := cmp.Or(fn.Streams, new(manifest.MaxStreams))
+	return uint64(perRequest * (*streams + fn.Lanes()))
 }
 
 // A launched server is one that has said that it is ready.

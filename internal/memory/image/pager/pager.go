@@ -33,8 +33,10 @@ const (
 	// Copying is dear, so pages are copied one by one until a streak of faults
 	// shows that the process is going through the whole chunk.
 	scanStreak = 3
-	// maxSpaces is below the 253 descriptors that one message can carry.
-	maxSpaces = 200
+	// maxSpaces is twice the tasks that a server may have, since one that has ended counts until the next fork.
+	maxSpaces = 2048
+	// perMessage is below the 253 descriptors that one message can carry.
+	perMessage = 200
 	// changePause is the wait for a process to finish changing its memory map.
 	changePause = 20 * time.Microsecond
 	// After so many events in a row have kept a page from being filled, they are read in batches. That leaves
@@ -87,7 +89,7 @@ type Pager struct {
 
 	mu       sync.Mutex // guards the rest
 	spaces   []*space
-	anchored bool              // a message waits in the anchor
+	anchored int               // how many messages wait in the anchor
 	growths  map[uint64]growth // by address
 	longest  uint64            // at any address
 }
@@ -168,7 +170,7 @@ func (p *Pager) serve(fd int, layout Layout, l ledger) error {
 	return nil
 }
 
-// moor replaces the message in the anchor by one with every userfaultfd.
+// moor replaces the messages in the anchor by ones with every userfaultfd.
 func (p *Pager) moor() error {
 	if len(p.spaces) > maxSpaces {
 		return fmt.Errorf("it runs more than %d forked processes", maxSpaces)
@@ -177,14 +179,18 @@ func (p *Pager) moor() error {
 	for i, s := range p.spaces {
 		fds[i] = s.fd
 	}
-	if _, _, err := p.sender.WriteMsgUnix([]byte{0}, unix.UnixRights(fds...), nil); err != nil {
-		return fmt.Errorf("anchoring a userfaultfd: %w", err)
+	old := p.anchored
+	for some := range slices.Chunk(fds, perMessage) {
+		if _, _, err := p.sender.WriteMsgUnix([]byte{0}, unix.UnixRights(some...), nil); err != nil {
+			return fmt.Errorf("anchoring a userfaultfd: %w", err)
+		}
+		p.anchored++
 	}
-	if p.anchored {
-		// With no room given for them, the old message's descriptors are dropped.
+	for range old {
+		// With no room given for them, an old message's descriptors are dropped.
 		_, _, _ = unix.Recvfrom(int(p.anchor.Fd()), make([]byte, 1), unix.MSG_DONTWAIT)
+		p.anchored--
 	}
-	p.anchored = true
 	return nil
 }
 

@@ -16,7 +16,7 @@ const (
 	// untouched is what a process may map beyond its limit: thread stacks and a
 	// compiler's code space are mostly never used.
 	untouched = 1 << 30
-	maxFiles  = 4096
+	baseFiles = 4096
 	// MaxTasks bounds a server's processes and threads together.
 	MaxTasks = 1024
 )
@@ -39,7 +39,7 @@ func setLimits(order Order) error {
 		data = uint64(order.MemoryLimit + untouched)
 	}
 	return errors.Join(
-		lower(unix.RLIMIT_DATA, data), lower(unix.RLIMIT_NOFILE, maxFiles), lower(unix.RLIMIT_CORE, 0),
+		lower(unix.RLIMIT_DATA, data), lower(unix.RLIMIT_NOFILE, baseFiles+order.MoreFiles), lower(unix.RLIMIT_CORE, 0),
 		lower(unix.RLIMIT_NPROC, tasksOfAllClones), lower(unix.RLIMIT_SIGPENDING, pendingSignals), lower(unix.RLIMIT_MEMLOCK, lockedBytes),
 	)
 }

@@ -43,7 +43,7 @@ func mountImage(order Order) ([]*volume, error) {
 	const work = changesMount + "/work"
 	err := errors.Join(
 		os.MkdirAll(ImageRoot, 0o755), os.MkdirAll(changesMount, 0o700),
-		unix.Mount("tmpfs", changesMount, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=700,nr_inodes=256k,size=", order.MemoryLimit)),
+		unix.Mount("tmpfs", changesMount, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, tmpfsOptions(order)),
 		os.Mkdir(ImageChanges, 0o700), os.Mkdir(work, 0o700),
 		keepInodes(order.Inodes), copyAttributes("/"),
 	)

@@ -15,9 +15,17 @@ const Scratch = "/run/scratch"
 // ScratchFolders gives the folders of Scratch by the server's names for them.
 var ScratchFolders = map[string]string{"/tmp": Scratch + "/tmp", "/dev/shm": Scratch + "/shm"}
 
+// inodeBytes is about what the kernel holds for a file, beside its content.
+const inodeBytes = 1 << 10
+
+// tmpfsOptions make a file system that is full only when its server is at its limit of memory.
+func tmpfsOptions(order Order) string {
+	return fmt.Sprintf("mode=700,nr_inodes=%d,size=%d", order.MemoryLimit/inodeBytes, order.MemoryLimit)
+}
+
 func mountScratch(order Order) error {
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
-	if err := errors.Join(os.MkdirAll(Scratch, 0o700), unix.Mount("tmpfs", Scratch, "tmpfs", flags, fmt.Sprint("mode=700,nr_inodes=64k,size=", order.MemoryLimit))); err != nil {
+	if err := errors.Join(os.MkdirAll(Scratch, 0o700), unix.Mount("tmpfs", Scratch, "tmpfs", flags, tmpfsOptions(order))); err != nil {
 		return err
 	}
 	if order.Scratch != "" {

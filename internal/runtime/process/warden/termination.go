@@ -1,11 +1,7 @@
 package warden
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,7 +25,7 @@ func newTermination(listeners []int) *termination {
 
 // advance is for whenever a process may have lost its parent.
 func (t *termination) advance() {
-	due := orphans()
+	due := slices.DeleteFunc(serversProcesses(), func(pid int) bool { return parentOf(pid) != 1 })
 	if serving := slices.DeleteFunc(slices.Clone(due), func(pid int) bool { return !t.serving[pid] }); len(serving) > 0 {
 		due = serving
 	}
@@ -41,21 +37,8 @@ func (t *termination) advance() {
 	}
 }
 
-// orphans returns the warden's children.
-func orphans() (pids []int) {
-	entries, _ := os.ReadDir("/proc") // which the warden has mounted
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && parentOf(pid) == 1 {
-			pids = append(pids, pid)
-		}
-	}
-	return pids
-}
-
 // parentOf returns 0 for a process that has been reaped.
-func parentOf(pid int) (parent int) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, rest, _ := strings.Cut(string(status), "\nPPid:")
-	_, _ = fmt.Sscan(rest, &parent)
-	return parent
+func parentOf(pid int) int {
+	status, _ := readProc(pid, "status")
+	return int(field(status, "PPid"))
 }

@@ -55,7 +55,7 @@ func (m *meter) measure() Usage {
 func (m *meter) look() (u Usage) {
 	for _, folder := range []string{"/tmp", changesMount} {
 		if fs := (unix.Statfs_t{}); unix.Statfs(folder, &fs) == nil { // only a server from an image has the second
-			u.Files += int64(fs.Blocks-fs.Bfree) * fs.Bsize
+			u.Files += int64(fs.Blocks-fs.Bfree)*fs.Bsize + int64(fs.Files-fs.Ffree)*inodeBytes
 		}
 	}
 	var folders []string

@@ -80,6 +80,7 @@ type Order struct {
 	Notes map[string]string // for the agents of package reseed, by name
 
 	MemoryLimit int64  // bytes
+	MoreFiles   uint64 // that each process of a server may have open, beyond baseFiles
 	InCgroup    bool   // that holds the cell to about that
 	Scratch     string // an archive of what the folder Scratch starts with
 	Mark        bool   // map the image, so that /proc shows which snapshot runs here
