@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -116,7 +117,9 @@ func (r rule) check(grant access.Grant, view *catalog.View, request any) error {
 func checkReach(grant access.Grant, view *catalog.View, request any) error {
 	switch request := request.(type) {
 	case *apiv1.SetRequest:
-		return reachOf(grant, view).CheckPriority(int(request.GetPriority()))
+		reach := reachOf(grant, view)
+		reach.Priority = max(reach.Priority, view.Functions[request.Function].Spec.Priority) // it may lower one that was set
+		return reach.CheckPriority(int(request.GetPriority()))
 	case *apiv1.DeployRequest:
 		fn := manifestOf(request)
 		return cmp.Or(reachOf(grant, view).CheckManifest(fn), checkSharedLimits(grant, view, fn))
@@ -125,7 +128,15 @@ func checkReach(grant access.Grant, view *catalog.View, request any) error {
 }
 
 func reachOf(grant access.Grant, view *catalog.View) access.Reach {
-	return grant.Reach(keptManifests(view, grant.Functions))
+	kept := keptManifests(view, grant.Functions)
+	for i := range kept { // a revision's own may have come from `forktree set`
+		kept[i].Priority = 0
+	}
+	for _, name := range grant.Functions {
+		fn := view.Functions[name]
+		kept = append(kept, fn.Spec.With(fn.Declared))
+	}
+	return grant.Reach(kept)
 }
 
 func keptManifests(view *catalog.View, functions []string) (kept []manifest.Function) {
@@ -189,7 +200,7 @@ func (authorizer) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			err = whyEnded(ctx, err)
 			c.end(nil, err)
-			return nil, err
+			return nil, c.caller.narrowError(err)
 		}
 		c.end(response.Any(), nil)
 		return response, c.narrow(response.Any())
@@ -209,8 +220,24 @@ func (authorizer) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 		stream := &authorizedStream{StreamingHandlerConn: conn, call: c}
 		err := whyEnded(ctx, next(ctx, stream))
 		c.end(stream.last, err)
+		return c.caller.narrowError(err)
+	}
+}
+
+// owner is how an error names the function that stands in a call's way.
+var owner = regexp.MustCompile(`belongs to the function ([\w-]+)`)
+
+func (who caller) narrowError(err error) error {
+	if err == nil || !owner.MatchString(err.Error()) {
 		return err
 	}
+	text := owner.ReplaceAllStringFunc(plainError(err).Error(), func(words string) string {
+		if who.Covers(owner.FindStringSubmatch(words)[1]) {
+			return words
+		}
+		return "belongs to another function"
+	})
+	return errorf(connect.CodeOf(err), "%s", text)
 }
 
 // whyEnded prefers the guard's reason for ending a call to what the call made of that.
