@@ -15,4 +15,4 @@ By reading, `DateStyle`, `client_encoding` and `application_name` go the same wa
 
 **Fix.** Behind a pooler, cleaning also sets again what the session was opened with, in the same round trip.
 
-**Test.** `TestSettingsOfTheAddressLastBehindAPooler`, with a real PgBouncer in both modes.
+**Test.** `TestSettingsLastBehindAPooler`, with a real PgBouncer in both modes.

@@ -25,7 +25,8 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	must(t, os.Chmod(dir, 0o777))
 	database, settings := server.Config().ConnConfig, filepath.Join(dir, "pgbouncer.ini")
-	text := fmt.Sprintf("[databases]\npostgres = host=%s user=%s\n[pgbouncer]\nunix_socket_dir = %s\nauth_type = any\npool_mode = %s\n",
+	text := fmt.Sprintf("[databases]\npostgres = host=%s user=%s connect_query='SET search_path = shop'\n"+
+		"[pgbouncer]\nunix_socket_dir = %s\nauth_type = any\npool_mode = %s\n",
 		database.Host, database.User, dir, mode)
 	if os.Getuid() == 0 {
 		text += "user = postgres\n"
@@ -50,13 +51,16 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 	return n
 }
 
-func TestSettingsOfTheAddressLastBehindAPooler(t *testing.T) {
+func TestSettingsLastBehindAPooler(t *testing.T) {
 	for _, mode := range []string{"session", "transaction"} {
 		t.Run(mode, func(t *testing.T) {
 			l := behindPgBouncer(t, mode, "&timezone=Asia/Tokyo&datestyle=ISO,DMY").start("r", false)
 			for loan := range 3 {
 				if got := ask(t, l, "SELECT '04/03/2027 20:00'::timestamptz::text"); got != "2027-03-04 20:00:00+09" {
 					t.Errorf("loan %d reads the time as %s", loan, got)
+				}
+				if got := ask(t, l, "SHOW search_path"); got != "shop" {
+					t.Errorf("loan %d has lost the pooler's search_path, and has %s", loan, got)
 				}
 			}
 		})

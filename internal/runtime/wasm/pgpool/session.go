@@ -1,6 +1,7 @@
 package pgpool
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/x509"
@@ -9,7 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -48,7 +49,7 @@ type session struct {
 	// localGuard is the message that does so there, for one transaction at a time.
 	localGuard []byte
 	// settings are statements that bring back those with which the session was opened. Behind a pooler,
-	// which applies an address's by SET, DISCARD ALL does not. Elsewhere there are none.
+	// which applies an address's and its own by SET, DISCARD ALL does not. Elsewhere there are none.
 	settings string
 }
 
@@ -57,9 +58,6 @@ var reportedParameters = []string{
 	"server_version", "server_encoding", "client_encoding", "standard_conforming_strings",
 	"integer_datetimes", "DateStyle", "IntervalStyle", "TimeZone", "default_transaction_read_only", "in_hot_standby",
 }
-
-// pooledParameters are those that a pooler keeps for each of its clients.
-var pooledParameters = []string{"client_encoding", "standard_conforming_strings", "DateStyle", "IntervalStyle", "TimeZone", "application_name"}
 
 // connect opens a session. Its errors hold nothing of the address.
 func connect(database, address, application string, idleLimit time.Duration) (*session, error) {
@@ -128,10 +126,15 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 	} else if s.limited {
 		s.localGuard, _ = (&pgproto3.Query{String: fmt.Sprintf("SET LOCAL %s = %d", setting, millis)}).Encode(nil)
 	}
-	for _, name := range pooledParameters {
-		if value := s.ParameterStatus(name); value != "" && !direct {
-			s.settings += fmt.Sprintf("SET %s = E'%s';", name, strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(value))
+	if !direct {
+		const query = `SELECT format('SELECT set_config(%L, %L, false);', name, setting) FROM (
+			SELECT name, setting FROM pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%'
+			UNION ALL SELECT 'role', current_setting('role')) AS settings`
+		found := s.ExecParams(ctx, query, nil, nil, nil, nil).Read()
+		if found.Err != nil {
+			return found.Err
 		}
+		s.settings = string(bytes.Join(slices.Concat(found.Rows...), nil))
 	}
 	return s.handOver(ctx)
 }
