@@ -146,7 +146,10 @@ func (r *Redactor) RedactError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return redactedError{r.Redact(err.Error()), err}
+	if text := r.Redact(err.Error()); text != err.Error() {
+		return redactedError{text, err}
+	}
+	return err
 }
 
 type redactedError struct {

@@ -100,6 +100,7 @@ func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, af
 			<-in.cell.Gone()
 		}
 		cancel()
+		in.output.End()
 		afterwards()
 		close(in.gone)
 	})
@@ -119,12 +120,13 @@ func (in *instance) openRequests() int {
 
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
 	answer, err := in.serve(ctx, dst, exchange.Request{Head: request}, true)
-	return answer.Head, err
+	return answer.Head, in.output.RedactError(err)
 }
 
 // Exchange implements runtime.Streamer.
 func (in *instance) Exchange(ctx context.Context, dst []byte, request exchange.Request) (exchange.Answer, error) {
-	return in.serve(ctx, dst, request, false)
+	answer, err := in.serve(ctx, dst, request, false)
+	return answer, in.output.RedactError(err)
 }
 
 func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Request, whole bool) (answer exchange.Answer, err error) {
