@@ -3,7 +3,9 @@ package process
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/image"
@@ -66,8 +68,9 @@ func (in *instance) terminate() {
 		}
 		in.cell.Kill(errGraceOver)
 	}).Stop()
+	order := warden.Order{Terminate: true, Serving: slices.Collect(maps.Keys(in.listeners().onPort))}
 	in.ordering.Lock()
-	_, _ = in.cell.Run(in.runtime.ctx, warden.Order{Terminate: true}) // fails only if the cell is gone
+	_, _ = in.cell.Run(in.runtime.ctx, order) // fails only if the cell is gone
 	in.ordering.Unlock()
 	<-in.gone
 }

@@ -1,0 +1,61 @@
+package process_test
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+)
+
+// The server hands its orders to a sender only some time after its SIGTERM. The sender has no handler, so a signal would end it.
+func TestProcessesThatAServerStillNeedsOutlastItsStartScript(t *testing.T) {
+	const python, sender = "/usr/bin/python3 ", `/usr/bin/python3 -c "$SENDER"`
+	const child = `import subprocess; sender = subprocess.Popen(["/usr/bin/python3", "-c", os.environ["SENDER"]])` + "\n"
+	const server = `import signal
+def flush(*_):
+    if sold:
+        time.sleep(0.5); os.rename("/tmp/order", "/tmp/outbox")
+        for _ in range(1000): os.path.exists("/tmp/outbox") and time.sleep(0.02)
+    os._exit(0)
+sold = []
+signal.signal(signal.SIGTERM, flush)`
+	cases := map[string]func(*testing.T){}
+	for name, c := range map[string]struct{ script, before string }{
+		"its child":                    {python + "server.py; true", child},
+		"its child, under two scripts": {"sh -c '" + python + "server.py; true'; true", child},
+		"one beside it":                {sender + " & " + python + "server.py; true", ""},
+	} {
+		for _, cloned := range []bool{false, true} {
+			cases[fmt.Sprint(name, ", cloned=", cloned)] = func(t *testing.T) {
+				receipts, host, port := upstream(t)
+				fn, artifact := processtest.Unruly(t)
+				fn.Command, fn.AllowHosts, fn.Grace = []string{"sh", "-c", c.script}, []string{host}, 20*time.Second
+				fn.Env["BEFORE"], fn.Env["SENDER"] = c.before+server, fmt.Sprintf(`import os, socket, time
+while not os.path.exists("/tmp/outbox"): time.sleep(0.2)
+with socket.create_connection(("localhost", %d)) as host: host.sendall(open("/tmp/outbox", "rb").read())
+os.remove("/tmp/outbox"); time.sleep(600)`, port)
+				var in runtime.Instance
+				if cloned {
+					s := warm(t, fn, artifact)
+					in = s.clone(s.whole())
+				} else {
+					s := packaged(t, fn, artifact)
+					in = s.replica(s.whole())
+				}
+				expect(t, in, `sold.append(1); open("/tmp/order", "w").write("order")`, "")
+				in.Stop()
+				if <-in.Gone(); in.CutOff() != "" {
+					t.Fatal(in.CutOff())
+				}
+				receipts.SetDeadline(time.Now().Add(time.Minute))
+				if got, err := io.ReadAll(must(receipts.Accept())); string(got) != "order" || err != nil {
+					t.Errorf("got %q, %v", got, err)
+				}
+			}
+		}
+	}
+	inParallel(t, cases)
+}
