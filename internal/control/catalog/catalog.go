@@ -115,6 +115,7 @@ type Catalog struct {
 
 	registered   chan struct{} // closed once this process holds the node's name
 	registeredAt int64         // a revision at which it did; set before that
+	number       atomic.Int64  // see Number
 	receipts     atomic.Int64  // written by this process
 	manyReceipts chan struct{}
 

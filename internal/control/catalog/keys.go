@@ -34,6 +34,7 @@ import (
 //	rights/<node>/holder           the one process that may write as <node>
 //	receipts/<node>/<id>           marks a write that must happen only once
 //	fences/<node>                  rewritten before the node removes stored copies
+//	numbers/<number>               the node that last took it; see Number
 //	permits/<host>/<number>        the node that may have one connection open to <host>
 //	permit-users/<node>/<host>     rewritten whenever the node's permits change
 //

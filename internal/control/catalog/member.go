@@ -53,11 +53,15 @@ func searchMembers(sorted []Member, name string) (int, bool) {
 func (c *Catalog) register(ctx context.Context) error {
 	keys := []string{memberKey(c.self.Name), holderKey(c.self.Name)}
 	for r := c.cache.guess(keys); holderError(r.get(keys[1]), c.holder) != nil; {
-		writes := []clientv3.Op{put(keys[1], c.holder)}
+		conditions, writes, err := c.chooseNumber(ctx)
+		if err != nil {
+			return err
+		}
+		writes = append(writes, put(keys[1], c.holder))
 		if string(r.get(keys[0]).GetValue()) != storedForm(keys[0], c.self) {
 			writes = append(writes, put(keys[0], c.self))
 		}
-		response, err := c.send(ctx, r.unchanged(keys), append(writes, gets(keys...)...), gets(keys...))
+		response, err := c.send(ctx, append(conditions, r.unchanged(keys)...), append(writes, gets(keys...)...), gets(keys...))
 		if errors.Is(err, rpctypes.ErrNoSpace) { // the node can forward until there is room again
 			c.log.Warn("cannot join while etcd's database is full; still trying", "err", err)
 			poll.Sleep(ctx, maxPatience)
