@@ -122,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	permits := connlimit.New(context.WithoutCancel(ctx), n.catalog) // a draining node still connects
 	defer permits.Close()                                           // after the runtime has closed its connections
-	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: permits, Calls: n.calls})
+	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: permits, Calls: n.calls, NodeNumber: n.catalog.Number})
 	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: servers}
 	defer n.runtime.Close()
 	if n.Hooks.WrapRuntime != nil {

@@ -171,6 +171,9 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	if err := in.open(t.jail, b.files, egress.Config{Tap: b.tap, Names: t.names}, func() { pages.Close(); leave() }); err != nil {
 		return err
 	}
+	if _, err := in.takeAddress(); err != nil {
+		return err
+	}
 	restoration := &criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies,

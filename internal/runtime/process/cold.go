@@ -227,6 +227,10 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	if err := in.open(t.jail, files, egress.Config{Tap: egress.Tap{Reads: reads.From(ctx)}}, leave); err != nil {
 		return launched{}, err
 	}
+	address, err := in.takeAddress()
+	if err != nil {
+		return launched{}, err
+	}
 	if in.yields {
 		defer in.cell.Yield(yieldedStarts * in.fn.Start.Took)()
 	}
@@ -240,8 +244,7 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	}
 	order := serverOrder(in.fn, t.container, env)
 	order.Mark, order.ReadOnly = files.Mark != nil, t.container.lastingVolumes(in.fn)
-	// Its name comes first, so that a lookup of its own address gives that too.
-	hosts := fmt.Sprintf("127.0.0.1 %s\n%s", hostname, egress.HostsFile(egress.Routes(in.fn.ReachableHosts())))
+	hosts := fmt.Sprintf("%v %s\n%s", address, hostname, egress.HostsFile(egress.Routes(in.fn.ReachableHosts())))
 	order.Replica = &warden.Identity{Hostname: hostname, Hosts: hosts}
 	l, err := in.launch(ctx, order)
 	if err != nil {

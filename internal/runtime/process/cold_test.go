@@ -104,7 +104,8 @@ func TestReplicasShareNothing(t *testing.T) {
 			expect(t, in, nothingOfCloning, "[]")
 			expect(t, in, `name = socket.gethostname()
 answer = len({name, socket.getfqdn(), os.environ["HOSTNAME"], open("/etc/hostname").read().strip()})`, "1")
-			expect(t, in, `answer = socket.gethostbyname(socket.gethostname()), socket.gethostbyname("localhost")`, "('127.0.0.1', '127.0.0.1')")
+			expect(t, in, `own = socket.create_server((socket.gethostname(), 0)); socket.create_connection(own.getsockname())
+answer = own.getsockname()[0][:3], socket.gethostbyname("localhost")`, "('10.', '127.0.0.1')")
 			expect(t, in, `import fcntl; globals()["lock"] = open("server.py"); fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)`, "")
 		}
 		// One process id in some thousands repeats by chance.

@@ -36,6 +36,8 @@ type Config struct {
 	Permits  egress.Permits
 	// Calls takes servers' calls to functions. If it is nil, they fail.
 	Calls *calls.Listener
+	// NodeNumber returns a small number that no other node of the cluster has. If it is nil, that is 0.
+	NodeNumber func() int
 }
 
 // relayStopTime bounds Close's wait for hosts to take what servers wrote before they ended.
@@ -50,6 +52,9 @@ type processRuntime struct {
 	relay   egress.Relay
 	calls   *calls.Listener
 	digests digests
+
+	nodeNumber func() int
+	seats      seats
 
 	ctx     context.Context // ends at Close, and every process with it
 	cancel  context.CancelFunc
@@ -70,6 +75,10 @@ type processRuntime struct {
 func New(config Config) runtime.Runtime {
 	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output, calls: config.Calls}
 	r.secrets = cmp.Or[Secrets](config.Secrets, noSecrets{})
+	r.seats.taken = map[int]string{}
+	if r.nodeNumber = config.NodeNumber; r.nodeNumber == nil {
+		r.nodeNumber = func() int { return 0 }
+	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.relay.Resolver, r.relay.Permits, r.relay.Closed = config.Resolver, config.Permits, r.ctx.Done()
 	return r

@@ -116,6 +116,10 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err e
 	if err := p.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return p, err
 	}
+	if err := p.cell.SetAddress(parentAddress); err != nil {
+		p.end()
+		return p, err
+	}
 	p.sleepers = criu.WatchSleepers(p.cell)
 	l, err := p.launch(ctx, order)
 	if err != nil {

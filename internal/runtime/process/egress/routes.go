@@ -19,8 +19,8 @@ const maxNames = 256
 type Network interface {
 	// InNetwork runs f so that the sockets it opens belong to the network.
 	InNetwork(f func() error) error
-	// AddAddress makes an address one of the network's own. Each needs a label.
-	AddAddress(label int, addr netip.Addr) error
+	// AddRoute makes a host's address part of the network.
+	AddRoute(addr netip.Addr) error
 	// HasClosed reports whether the server no longer has its socket between two addresses.
 	HasClosed(own, peer netip.AddrPort) bool
 	// WithSocket lends use that socket, and reports whether it found it. Finding one may take a search.
@@ -38,7 +38,7 @@ func (s *Session) open() error {
 	for _, route := range routes {
 		if addr := route.Inside.Addr(); !addr.IsLoopback() && !added[addr] {
 			added[addr] = true
-			if err := s.config.Network.AddAddress(len(added), addr); err != nil {
+			if err := s.config.Network.AddRoute(addr); err != nil {
 				return fmt.Errorf("opening the way to %s: %w", route.Host, err)
 			}
 		}

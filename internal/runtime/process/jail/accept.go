@@ -67,7 +67,7 @@ var ErrDropped = errors.New("the server has dropped the connection")
 // Holder returns the process that has the server's end of a connection to port,
 // or the zero value while none has accepted it.
 func (c *Cell) Holder(conn Conn, port int) (Process, error) {
-	facts, err := c.sockets.facts(c, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)), netip.AddrPortFrom(Peer, uint16(conn.port())))
+	facts, err := c.sockets.facts(c, netip.AddrPortFrom(conn.server.Addr(), uint16(port)), netip.AddrPortFrom(Peer, uint16(conn.port())))
 	if err == nil && facts.State != unix.BPF_TCP_ESTABLISHED && facts.State != unix.BPF_TCP_SYN_RECV {
 		err = ErrDropped
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,6 +36,7 @@ type Cell struct {
 	output   *redirected
 	handOver *os.File // the socket by which the warden gets its files
 	network  *os.File
+	address  netip.Addr // see SetAddress
 	sockets  sockets
 	closings closings
 	index    socketIndex
@@ -122,7 +124,7 @@ func (j *Jail) launch() (_ *Cell, err error) {
 	c.network, err = os.Open(c.proc("ns/net"))
 	go c.follow(replies)
 	if err == nil {
-		err = c.InNetwork(func() error { return errors.Join(raiseLoopback(), routePeer(), skipTimeWait()) })
+		err = c.InNetwork(func() error { return errors.Join(raiseLoopback(), addRoute(Peer), skipTimeWait()) })
 	}
 	if err != nil {
 		c.Close()

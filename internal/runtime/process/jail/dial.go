@@ -113,8 +113,17 @@ func (c Conn) Acknowledge() {
 	c.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) })
 }
 
-// Dial connects to a port of the cell's 127.0.0.1, from Peer. A zero deadline is none.
+// Dial connects from Peer to a port of the cell's 127.0.0.1, or else of its own address, where a
+// server that listens on its host name is. A zero deadline is none.
 func (c *Cell) Dial(port int, deadline time.Time) (Conn, error) {
+	conn, err := c.dial([4]byte{127, 0, 0, 1}, port, deadline)
+	if errors.Is(err, unix.ECONNREFUSED) && c.address.IsValid() {
+		return c.dial(c.address.As4(), port, deadline)
+	}
+	return conn, err
+}
+
+func (c *Cell) dial(host [4]byte, port int, deadline time.Time) (Conn, error) {
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
 		fd, err := c.sockets.take(c)
 		if err != nil {
@@ -122,7 +131,7 @@ func (c *Cell) Dial(port int, deadline time.Time) (Conn, error) {
 		}
 		// On loopback the handshake is nearly always over when the first call returns,
 		// and a further one says how it went.
-		to := &unix.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}
+		to := &unix.SockaddrInet4{Port: port, Addr: host}
 		if err = unix.Connect(fd, to); err == unix.EINPROGRESS {
 			err = unix.Connect(fd, to)
 		}

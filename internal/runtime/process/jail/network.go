@@ -2,7 +2,6 @@ package jail
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
 	"os"
 	"runtime"
@@ -51,9 +50,10 @@ func raiseLoopback() error {
 	})
 }
 
-// AddAddress makes an IPv4 address one of the cell's own. Each needs a label.
-func (c *Cell) AddAddress(label int, addr netip.Addr) error {
-	name := fmt.Sprint("lo:", label)
+// SetAddress gives the cell an IPv4 address of its own, beside 127.0.0.1. Call it once, before Dial.
+func (c *Cell) SetAddress(addr netip.Addr) error {
+	const name = "lo:own"
+	c.address = addr
 	return c.InNetwork(func() error {
 		return errors.Join(
 			configure(name, unix.SIOCSIFADDR, func(r *unix.Ifreq) error { return r.SetInet4Addr(addr.AsSlice()) }),

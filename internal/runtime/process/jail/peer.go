@@ -14,9 +14,17 @@ import (
 // loopback, so that what a server keeps for local callers is closed to its clients.
 var Peer = netip.MustParseAddr("169.254.7.1")
 
-// routePeer makes Peer part of the caller's network. It takes a route and not an interface's
-// address, which programs would take for their own and make ids from, the same in every clone.
-func routePeer() error {
+// AddRoute makes another host's IPv4 address part of the cell's network.
+func (c *Cell) AddRoute(addr netip.Addr) error {
+	return c.InNetwork(func() error { return addRoute(addr) })
+}
+
+// addRoute takes a route and not an interface's address, which programs would take for
+// their own and make ids from, the same in every instance.
+func addRoute(addr netip.Addr) error {
+	if !addr.Is4() {
+		return unix.EAFNOSUPPORT
+	}
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return err
@@ -33,7 +41,7 @@ func routePeer() error {
 		Interface   uint32
 	}{
 		Route: unix.RtMsg{Family: unix.AF_INET, Dst_len: 32, Table: unix.RT_TABLE_LOCAL, Protocol: unix.RTPROT_STATIC, Scope: unix.RT_SCOPE_HOST, Type: unix.RTN_LOCAL},
-		To:    unix.RtAttr{Len: attributeBytes, Type: unix.RTA_DST}, Destination: Peer.As4(),
+		To:    unix.RtAttr{Len: attributeBytes, Type: unix.RTA_DST}, Destination: addr.As4(),
 		By: unix.RtAttr{Len: attributeBytes, Type: unix.RTA_OIF}, Interface: loopbackIndex,
 	}
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.RTM_NEWROUTE, Flags: unix.NLM_F_REQUEST | unix.NLM_F_CREATE | unix.NLM_F_ACK}
@@ -45,7 +53,7 @@ func routePeer() error {
 		err = binary.Read(kernel, binary.NativeEndian, &reply)
 	}
 	if err == nil && reply.Error != 0 {
-		err = fmt.Errorf("adding a route to %v: %w", Peer, unix.Errno(-reply.Error))
+		err = fmt.Errorf("adding a route to %v: %w", addr, unix.Errno(-reply.Error))
 	}
 	return err
 }
