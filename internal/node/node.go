@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -182,11 +181,11 @@ func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 	if isLoopback(n.ControlListen) {
 		self.ControlURL = "http://" + n.ControlListen
 	}
-	stored, _ := fs.Glob(os.DirFS(n.Dir), "snapshots/*.snap") // fails only for a bad pattern
 	return catalog.Open(ctx, catalog.Config{
 		Self: self, Dir: n.catalogDir(), PeersFile: filepath.Join(n.Dir, "peers.json"), Transport: n.transport,
-		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, AcceptLoss: n.AcceptLoss, HasData: len(stored) > 0, Log: n.Log,
+		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, AcceptLoss: n.AcceptLoss, HasData: len(n.storedFiles()) > 0, Log: n.Log,
 		AgreedTime: n.clock.Confirmed, AcceptLoneVoter: n.AcceptLoneVoter,
+		JoinToken: n.Token, FormerToken: n.FormerToken, Replaced: n.setSnapshotsAside,
 	})
 }
 

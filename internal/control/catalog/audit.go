@@ -23,12 +23,16 @@ func (c *Catalog) audit(s *session) error {
 	var due int64 // a revision that the watch has yet to deliver
 	var since time.Time
 	for poll.Sleep(s.lifetime, auditInterval) {
-		response, err := s.measure([]clientv3.Op{clientv3.OpGet(lastCommandKey)})
+		response, err := s.measure(gets(lastCommandKey, joinTokenKey))
 		if err != nil { // a new term, or the session's end
 			continue
 		}
+		r := readingOf(response, lastCommandKey, joinTokenKey)
+		if err := c.checkJoinToken(r); err != nil {
+			return err
+		}
 		if reached, _ := c.cache.revision(&c.cache.fleet); reached >= due || !c.following.Load() {
-			due, since = readingOf(response, lastCommandKey).get(lastCommandKey).GetModRevision(), time.Now()
+			due, since = r.get(lastCommandKey).GetModRevision(), time.Now()
 		} else if time.Since(since) > stallTime {
 			return errors.New("its watch has stalled")
 		}

@@ -64,6 +64,8 @@ type Config struct {
 	Join []string
 	// External replaces the voters.
 	External External
+	// JoinToken must be the one that an external etcd has on record, unless FormerToken is.
+	JoinToken, FormerToken string
 
 	// AcceptLoneVoter lets the node become a member although the only voter is on another machine.
 	AcceptLoneVoter bool
@@ -75,6 +77,8 @@ type Config struct {
 	// AcceptLoss names an epoch, as a refusal does. If it is the one that the node
 	// knows, the catalog as it now is takes its place, for every node.
 	AcceptLoss string
+	// Replaced, if set, is called with the epoch that the node knew, once another has taken its place.
+	Replaced func(epoch string)
 
 	// AgreedTime, if set, returns the time that most members agree on, or zero if they have not.
 	AgreedTime func() time.Time
@@ -92,17 +96,18 @@ type External struct {
 
 // A Catalog is one node's access to the record.
 type Catalog struct {
-	self      Member
-	holder    string // names this process, of all that ever ran as self
-	log       *slog.Logger
-	clock     func() time.Time // Config.AgreedTime
-	transport *transport.Transport
-	endpoints endpoints
-	voters    map[string]string // as in Config; nil with an external etcd
-	voter     *voter.Voter      // nil unless this node is one
-	leaving   atomic.Bool
-	cache     *cache
-	current   currentSession
+	self       Member
+	holder     string // names this process, of all that ever ran as self
+	log        *slog.Logger
+	clock      func() time.Time // Config.AgreedTime
+	transport  *transport.Transport
+	endpoints  endpoints
+	voters     map[string]string // as in Config; nil with an external etcd
+	voter      *voter.Voter      // nil unless this node is one
+	joinTokens joinTokens        // none with embedded etcd
+	leaving    atomic.Bool
+	cache      *cache
+	current    currentSession
 
 	before                past   // as the disk remembered it at the start
 	newEpoch              string // the name of the one that this process may begin
@@ -159,6 +164,7 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	c.recovers, c.acceptsLoss = config.Recover, config.AcceptLoss == before.Epochs.current()
 	c.acceptsLoneVoter = config.AcceptLoneVoter || len(before.Peers) > 0
 	if len(config.External.Endpoints) > 0 {
+		c.joinTokens = fingerprints(config.JoinToken, config.FormerToken)
 		c.endpoints, err = externalEndpoints(config.External)
 	} else {
 		err = c.openEmbedded(ctx, config, before.Peers)
@@ -174,7 +180,7 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 		}
 	})
 	if config.PeersFile != "" {
-		c.workers.Go(func() { c.keepRemembering(config.PeersFile, before) })
+		c.workers.Go(func() { c.keepRemembering(config.PeersFile, before, config.Replaced) })
 	}
 	if c.transport != nil {
 		c.transport.Handle(copyProtocol, c.serveCopy)

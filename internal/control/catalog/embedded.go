@@ -56,7 +56,7 @@ func (c *Catalog) openEmbedded(ctx context.Context, config Config, formerPeers [
 	}
 	c.voter, err = voter.Start(voter.Config{
 		Name: c.self.Name, Dir: config.Dir, Voters: voters, Transport: config.Transport,
-		Recover: config.Recover, Log: c.log, Fail: c.end,
+		Recover: config.Recover, AcceptLoss: config.AcceptLoss, Log: c.log, Fail: c.end,
 	})
 	if servers.own = c.voter; err == nil {
 		config.Transport.Handle(standingProtocol, c.serveStanding)

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/control/catalog/voter"
 )
 
 // A node acts only on the catalog that it has known, and only if that has kept all
@@ -17,7 +19,7 @@ import (
 // epoch, and the catalog lists the old one, which lets every node that knew that one follow.
 
 // unnamed is the epoch of a catalog or a data folder from before there were epochs.
-const unnamed = "unnamed"
+const unnamed = voter.Unnamed
 
 const maxEpochs = 64
 
@@ -116,7 +118,7 @@ func (c *Catalog) past() past {
 func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 	for {
 		known := c.past()
-		keys := []string{epochsKey, forgottenKey, holderKey(c.self.Name)}
+		keys := []string{epochsKey, forgottenKey, joinTokenKey, holderKey(c.self.Name)}
 		ops := []clientv3.Op{clientv3.OpGet(functionsPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())}
 		for _, m := range known.Commands {
 			keys, ops = append(keys, commandKey(m.ID)), append(ops, getPage(m))
@@ -126,7 +128,10 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 			return nil, err
 		}
 		r := readingOf(response, keys...)
-		if r.get(holderKey(c.self.Name)) == nil {
+		if err := c.checkJoinToken(r); err != nil {
+			return nil, err
+		}
+		if s.lone && r.get(holderKey(c.self.Name)) == nil {
 			if err := c.checkLoneVoter(s.lifetime); err != nil {
 				return nil, err
 			}
@@ -154,6 +159,11 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 			return nil, objection
 		case len(found.epochs) == 0:
 			next = lineage{c.newEpoch}
+		case c.joinTokens.isNewTo(r):
+			if err := c.recordJoinToken(s, r); err != nil {
+				return nil, err
+			}
+			continue
 		default:
 			return response, c.checkVouchers(s, !known.running && slices.Contains(found.epochs, c.newEpoch))
 		}
@@ -165,9 +175,10 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 
 // beginEpoch does nothing if another node has begun one since the reading.
 func (c *Catalog) beginEpoch(s *session, r *reading, next lineage) error {
+	// Voters tell from this condition which entry of a log has won.
 	response, err := s.commit(s.lifetime, r.unchanged([]string{epochsKey}), []clientv3.Op{put(epochsKey, next)}, nil)
 	if err == nil && response.Succeeded && len(next) > 1 {
-		c.log.Warn("accepted the catalog as it is; every node will follow it, and delete the snapshots that it does not list", "epoch", next.current())
+		c.log.Warn("accepted the catalog as it is; every node will follow it, and set aside the snapshots of the one that it knew", "epoch", next.current())
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forktree/forktree/internal/control/catalog/checksum"
+	"github.com/forktree/forktree/internal/control/catalog/voter"
 )
 
 // The keys, whose values are JSON followed by a checksum:
@@ -30,6 +31,7 @@ import (
 //	audit/<pool>/<id>/<token>/<n>  audit.Entry, at its stage n
 //	vouches/<node>                 the last term of a lone voter that the node has checked
 //	vouched                        the last one that enough nodes have
+//	join-token                     its fingerprint, in an external etcd
 //	rights/<node>/<function>/<id>  the parcel's count
 //	rights/<node>/holder           the one process that may write as <node>
 //	receipts/<node>/<id>           marks a write that must happen only once
@@ -43,20 +45,21 @@ import (
 const (
 	root            = "/forktree/"
 	fleetPrefix     = root + "fleet/"
-	membersPrefix   = fleetPrefix + "members/"
-	functionsPrefix = fleetPrefix + "functions/"
+	membersPrefix   = voter.MembersPrefix
+	functionsPrefix = voter.FunctionsPrefix
 	scaleOutsPrefix = fleetPrefix + "scaleouts/"
 	secretsPrefix   = fleetPrefix + "secrets/"
 	tokensPrefix    = fleetPrefix + "tokens/"
 	receiptsRoot    = root + "receipts/"
 	ledgerPrefix    = root + "rights/"
-	lastCommandKey  = fleetPrefix + "command"
-	epochsKey       = fleetPrefix + "epochs"
+	lastCommandKey  = voter.LastCommandKey
+	epochsKey       = voter.EpochsKey
 	commandsRoot    = root + "commands/"
 	subjectsRoot    = commandsRoot + "subjects/"
 	forgottenKey    = root + "forgotten"
 	historyPrefix   = root + "history/"
 	vouchesPrefix   = root + "vouches/"
+	joinTokenKey    = root + "join-token"
 	vouchedKey      = root + "vouched"
 )
 
@@ -76,7 +79,7 @@ func receiptsPrefix(node string) string { return receiptsRoot + node + "/" }
 func fenceKey(node string) string       { return root + "fences/" + node }
 func vouchKey(node string) string       { return vouchesPrefix + node }
 func holdKey(function string) string    { return fleetPrefix + "holds/" + function }
-func commandKey(id string) string       { return commandsRoot + "ids/" + id }
+func commandKey(id string) string       { return voter.CommandsPrefix + id }
 
 // The subjects of commands. A function's release is its revisions, their traffic
 // and its settings.

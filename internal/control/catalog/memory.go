@@ -37,12 +37,17 @@ func recall(path string) (r remembered) {
 
 // keepRemembering rewrites the file whenever the fleet's records have changed, and
 // once more when the catalog ends. before is what the file held at the start.
-func (c *Catalog) keepRemembering(path string, before remembered) {
+func (c *Catalog) keepRemembering(path string, before remembered, replaced func(epoch string)) {
+	known := before.Epochs
 	for written := before.sum(); ; {
 		ended, view := c.Err(), c.View()
 		r := before
 		// A start that is refused leaves nothing of what its peers told it, since they may be in the wrong history.
 		if p, loaded := c.cache.past(); loaded && (c.Registered() || !errors.Is(ended, ErrRolledBack)) {
+			if replaced != nil && p.Epochs.replaces(known) {
+				replaced(known.current())
+			}
+			known = p.Epochs
 			r = remembered{Revision: p.Revision, Epochs: p.Epochs, Commands: p.Commands}
 			if len(p.Commands) == 0 && len(view.Functions) == 0 && len(p.Epochs) < 2 {
 				r = remembered{} // a catalog that was never used has nothing to lose

@@ -51,6 +51,7 @@ const (
 type session struct {
 	conn     *grpc.ClientConn
 	kv       clientv3.KV
+	lone     bool         // the server is the only voter
 	waitFor  atomic.Int64 // see patience
 	lifetime context.Context
 	end      context.CancelCauseFunc
@@ -119,18 +120,28 @@ func (c *currentSession) furthest() voter.Seen {
 // stayConnected goes from server to server until the catalog ends.
 func (c *Catalog) stayConnected() {
 	var lastLog, objected time.Time
+	lacking := map[int]bool{} // the servers that have shown a loss since a session last worked
 	for turn, failures := 0, 0; c.Err() == nil; turn++ {
 		servers := c.endpoints.count()
 		began := time.Now()
 		err := c.runSession(turn, min(maxPatience, minPatience<<min(failures/servers, 8)))
 		c.current.set(nil, err)
 		c.following.Store(false)
-		c.objects.Store(errors.Is(err, ErrRolledBack))
-		if errors.Is(err, ErrLoneVoter) {
+		lacks := errors.Is(err, ErrRolledBack) || errors.Is(err, voter.ErrRolledBack)
+		if errors.Is(err, errWorked) {
+			clear(lacking)
+		}
+		if lacks {
+			lacking[turn%servers] = true
+		}
+		// One server may have been started by itself, and is passed over as if it were down.
+		lost := lacks && len(lacking) > servers/2 || errors.Is(err, errReplaced)
+		c.objects.Store(lost)
+		if errors.Is(err, ErrLoneVoter) || errors.Is(err, ErrJoinToken) {
 			c.end(err)
-		} else if errors.Is(err, voter.ErrRolledBack) {
+		} else if lost && errors.Is(err, voter.ErrRolledBack) {
 			c.end(fmt.Errorf("%w; restore etcd's disk, or start the node again to be told how to accept the loss", ErrRolledBack))
-		} else if c.objects.Load() {
+		} else if lost {
 			if objected = cmp.Or(objected, began); poll.Closed(c.cache.loaded) || time.Since(objected) > acceptanceWait {
 				c.end(err)
 			}
@@ -176,6 +187,9 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	server := strings.TrimPrefix(conn.Target(), targetScheme)
 	s.conn, s.kv = conn, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
 
+	if err := c.checkVoterCount(s); err != nil {
+		return fmt.Errorf("%s: %w", server, err)
+	}
 	first, err := c.vet(s)
 	if err != nil {
 		return fmt.Errorf("%s: %w", server, err)

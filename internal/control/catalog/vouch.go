@@ -15,7 +15,7 @@ import (
 // checkVouchers vouches for a catalog to which this node has no objection, and fails
 // unless enough others have, or an operator has accepted it.
 func (c *Catalog) checkVouchers(s *session, accepted bool) error {
-	if len(c.voters) != 1 {
+	if !s.lone {
 		return nil
 	}
 	keys := []string{vouchedKey, vouchesPrefix, membersPrefix}

@@ -120,7 +120,7 @@ func (v *Voter) hear(ctx context.Context, node string, seen Seen) error {
 		return ctx.Err()
 	}
 	start := c.status().Start
-	objects := seen.Term != start.Term && seen.AheadOf(start)
+	objects := (seen.Cluster != start.Cluster || seen.Term != start.Term) && seen.AheadOf(start)
 	wait := objectionTime - time.Since(c.caughtUpAt)
 	switch {
 	case objects && (wait <= 0 || v.config.Recover) && v.lifetime.Err() == nil:
@@ -128,7 +128,7 @@ func (v *Voter) hear(ctx context.Context, node string, seen Seen) error {
 	case objects:
 		v.end()
 		v.config.Fail(fmt.Errorf("the only voter's disk is older than what node %s has seen; "+
-			"restore it, or accept the loss with --recover-catalog", node))
+			"check its --voter flags and its volume, or restore it, or to give up what is missing, start it once with --recover-catalog", node))
 	}
 	select {
 	case <-time.After(wait):

@@ -72,6 +72,8 @@ func (v *Voter) ask(name string, question byte, limit int64) ([]byte, error) {
 	return answer, err
 }
 
+var errOtherVoters = errors.New("give all the same")
+
 // pollOthers returns the status of the other voters that answer, and why the
 // rest do not.
 func (v *Voter) pollOthers() (others []voterStatus, missing error) {
@@ -88,7 +90,7 @@ func (v *Voter) pollOthers() (others []voterStatus, missing error) {
 				err = json.Unmarshal(answer, &status)
 			}
 			if err == nil && !slices.Equal(status.Voters, v.names) {
-				err = fmt.Errorf("its voters are %v, and ours %v; give all the same", status.Voters, v.names)
+				err = fmt.Errorf("its voters are %v, and ours %v; %w", status.Voters, v.names, errOtherVoters)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -111,7 +113,8 @@ func (v *Voter) fetch(name string, question byte) (s *state, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("get the state of voter %s: %w", name, err)
 	}
-	return s, nil
+	s.holder = name
+	return s, s.readHistory()
 }
 
 // A patientConn allows a transfer any length of time, as long as it moves.

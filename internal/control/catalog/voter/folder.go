@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/forktree/forktree/internal/control/catalog/aside"
 )
 
 // A voter's folder holds:
@@ -20,6 +22,7 @@ import (
 //	data-<n>/checkpoint        a sealed state, without entries
 //	data-<n>/received-<index>  the same, of a leader's database (received.go)
 //	data-<n>/replacing         there until the data that this replaces is gone
+//	data-<n>/keep              names the folder in ../replaced to which this goes when it is replaced
 //	data-<n>/member/           etcd's own files
 //
 // The highest n counts, so one rename replaces everything. etcd's database has
@@ -32,6 +35,8 @@ const (
 	incomingDir    = "incoming"
 	checkpointFile = "checkpoint"
 	replacingFile  = "replacing"
+	keepFile       = "keep"
+	replacedDir    = "replaced"
 	receivedPrefix = "received-"
 )
 
@@ -56,9 +61,8 @@ func openFolder(path string) (*folder, error) {
 		return nil, err
 	}
 	f := &folder{path: path, dir: dir}
-	sockets := filepath.Join(path, socketsDir)
 	if err = f.lock(); err == nil {
-		err = errors.Join(f.checkUnmixed(), syncDir(filepath.Dir(path)), os.RemoveAll(sockets), os.Mkdir(sockets, 0o700))
+		err = f.checkUnmixed()
 	}
 	if err != nil {
 		dir.Close()
@@ -104,7 +108,7 @@ func (f *folder) checkUnmixed() error {
 		return nil
 	}
 	return fmt.Errorf("%s holds more than one state of etcd (%s), as when a backup is copied over it; "+
-		"to restore one, first remove this folder on every voter, and then copy the backup into place", f.path, strings.Join(all, ", "))
+		"to restore one, first move this folder away on every voter, and then copy the backup into place", f.path, strings.Join(all, ", "))
 }
 
 func (f *folder) close() { f.dir.Close() }
@@ -191,24 +195,67 @@ func (f *folder) install(s *state, id uint64) error {
 	if err := os.Rename(incoming, f.data(old+1)); err != nil {
 		return err
 	}
-	if err := f.dir.Sync(); err != nil {
+	if err := errors.Join(f.dir.Sync(), syncDir(filepath.Dir(f.path))); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(f.path)
-	for _, entry := range entries {
-		if path := filepath.Join(f.path, entry.Name()); strings.HasPrefix(entry.Name(), dataPrefix) && path != f.data(old+1) {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
-	}
-	if err := errors.Join(err, f.dir.Sync()); err != nil {
+	if err := f.clearBut(f.data(old + 1)); err != nil {
 		return err
 	}
 	return os.Remove(filepath.Join(f.data(old+1), replacingFile))
 }
 
+// markToKeep returns the name under which the current data will be set aside, unless there is none or it has one already.
+func (f *folder) markToKeep(epoch string) (name string, err error) {
+	n, err := f.generation()
+	mark := filepath.Join(f.data(n), keepFile)
+	if _, absent := os.Stat(mark); n == 0 || absent == nil {
+		return "", err
+	}
+	name = aside.Name(epoch)
+	if err := WriteSynced(mark, []byte(name)); err != nil {
+		return "", err
+	}
+	return name, nil
+}
+
+func (f *folder) asidePath(name string) string {
+	return filepath.Join(filepath.Dir(f.path), replacedDir, name)
+}
+
+// clearBut removes all other data, or sets it aside if it is marked so.
+func (f *folder) clearBut(current string) error {
+	entries, err := os.ReadDir(f.path)
+	for _, entry := range entries {
+		if data := filepath.Join(f.path, entry.Name()); strings.HasPrefix(entry.Name(), dataPrefix) && data != current {
+			err = errors.Join(err, f.discard(data))
+		}
+	}
+	return errors.Join(err, f.dir.Sync())
+}
+
+func (f *folder) discard(data string) error {
+	name, err := os.ReadFile(filepath.Join(data, keepFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(data)
+	} else if err != nil {
+		return err
+	}
+	kept := f.asidePath(string(name)) // which can take the place of a voter's folder
+	if err := aside.Make(kept); err != nil {
+		return err
+	}
+	moved := filepath.Join(kept, filepath.Base(data))
+	if err := os.Rename(data, moved); errors.Is(err, fs.ErrExist) { // it is a copy of that very folder
+		return os.RemoveAll(data)
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(syncDir(kept), syncDir(filepath.Dir(kept)), syncDir(filepath.Dir(f.path)), os.Remove(filepath.Join(moved, keepFile)))
+}
+
 func writeCheckpoint(data string, s *state) error {
 	base := *s
-	base.Entries, base.Damage = nil, ""
+	base.Entries, base.Confirmed, base.Damage = nil, 0, ""
 	return WriteSynced(filepath.Join(data, checkpointFile), base.seal())
 }
 

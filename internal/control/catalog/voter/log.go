@@ -1,12 +1,14 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -48,6 +50,7 @@ func readLog(data string, s *state) (err error) {
 func replay(decoder wal.Decoder, data string, s *state) error {
 	var hard *raftpb.HardState
 	var written span
+	defer func() { s.Confirmed = int(min(max(hard.GetCommit(), s.DBIndex), s.lastIndex()) - s.DBIndex) }()
 	for {
 		var record walpb.Record
 		// A record cut short by a power loss was never acknowledged.
@@ -62,6 +65,12 @@ func replay(decoder wal.Decoder, data string, s *state) error {
 				return wal.ErrCRCMismatch
 			}
 			decoder.UpdateCRC(record.GetCrc())
+		case wal.MetadataType:
+			var metadata etcdserverpb.Metadata
+			if err := proto.Unmarshal(record.Data, &metadata); err != nil {
+				return err
+			}
+			s.Cluster = cmp.Or(s.Cluster, metadata.GetClusterID())
 		case wal.StateType:
 			hard = wal.MustUnmarshalState(record.Data)
 			s.Term = max(s.Term, hard.GetTerm())

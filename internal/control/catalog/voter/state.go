@@ -24,10 +24,16 @@ type state struct {
 	DBIndex uint64 // of the last entry applied to DB
 	DBTerm  uint64 // of that entry
 	Entries []entry
+	// Confirmed is how many of the entries their holder knew to be committed.
+	Confirmed int
 
 	// Damage says why some or all of the disk was unreadable. The rest is true
 	// but may lack confirmed writes.
 	Damage string
+
+	// These are not stored or sent.
+	holder  string // the voter that it came from
+	history `cbor:"-"`
 }
 
 // An entry of the raft log. Membership is fixed, so all are of the normal type.

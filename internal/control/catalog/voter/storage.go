@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 
 	"go.etcd.io/bbolt"
@@ -22,6 +23,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -76,7 +78,7 @@ func withVoters(dir string, s *state, voters int) (_ *state, err error) {
 	if err := errors.Join(err, db.Close()); err != nil {
 		return nil, err
 	}
-	next.Term, next.Entries = s.Term, s.Entries
+	next.Term, next.Entries, next.Confirmed, next.history = s.Term, s.Entries, s.Confirmed, s.history
 	return next, nil
 }
 
@@ -105,12 +107,39 @@ func stateOf(db []byte, dir string, cluster uint64, voters int) (*state, error) 
 	defer copied.Close()
 	s := &state{Cluster: cluster, Voters: voters, DB: db}
 	return s, copied.View(func(tx *bbolt.Tx) error {
-		meta := tx.Bucket(schema.Meta.Name())
-		s.DBIndex = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-		s.DBTerm = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
-		s.Term = s.DBTerm
+		s.readPosition(tx)
 		return nil
 	})
+}
+
+func (s *state) readPosition(tx *bbolt.Tx) {
+	meta := tx.Bucket(schema.Meta.Name())
+	s.DBIndex = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+	s.DBTerm = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
+	s.Term = s.DBTerm
+}
+
+// viewDatabase reads a database, which may be damaged. It needs no room on any disk.
+func viewDatabase(db []byte, read func(*bbolt.Tx) error) (err error) {
+	defer catch(&err)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	fd, err := unix.MemfdCreate("catalog", unix.MFD_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	file := os.NewFile(uintptr(fd), "catalog")
+	defer file.Close()
+	if _, err := file.Write(db); err != nil {
+		return err
+	}
+	opened, err := bbolt.Open(file.Name(), 0, &bbolt.Options{
+		ReadOnly: true, OpenFile: func(string, int, os.FileMode) (*os.File, error) { return file, nil },
+	})
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	return opened.View(read)
 }
 
 // writeMember writes the files from which etcd restarts as member id.
@@ -137,7 +166,7 @@ func writeMember(data string, s *state, id uint64) (err error) {
 	}
 	// The member may have voted in this term and forgotten for whom. A vote for
 	// itself keeps it from voting twice.
-	hard := &raftpb.HardState{Term: &s.Term, Vote: &id, Commit: &s.DBIndex}
+	hard := &raftpb.HardState{Term: &s.Term, Vote: &id, Commit: new(s.DBIndex + uint64(s.Confirmed))}
 	base := &walpb.Snapshot{Index: &s.DBIndex, Term: &s.DBTerm, ConfState: confState(s.Voters)}
 	return errors.Join(log.SaveSnapshot(base), log.Save(hard, entries), log.Close())
 }

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -28,17 +31,26 @@ const dialTimeout = 2 * time.Second
 // of the form host:port.
 func raftSocket(id uint64) string { return fmt.Sprintf("voter%d:1", id) }
 
+// openTunnels opens those that are not open yet. It is not part of Start, because it writes
+// to the disk, and a voter that cannot must still let the others read it.
 func (v *Voter) openTunnels() error {
+	if err := os.MkdirAll(filepath.Join(v.folder.path, socketsDir), 0o700); err != nil {
+		return err
+	}
 	for i, name := range v.names {
-		if name == v.config.Name {
+		if name == v.config.Name || slices.Contains(v.tunnels, name) {
 			continue
 		}
-		listener, err := net.Listen("unix", v.folder.socket(raftSocket(uint64(i+1))))
+		listener, err := listen(v.folder.socket(raftSocket(uint64(i + 1))))
 		if err != nil {
 			return fmt.Errorf("make a socket in %s: %w", v.folder.path, err)
 		}
-		v.tunnels = append(v.tunnels, listener)
+		v.tunnels = append(v.tunnels, name)
 		v.workers.Go(func() { v.runTunnel(listener, name) })
+		v.workers.Go(func() {
+			<-v.lifetime.Done()
+			listener.Close()
+		})
 	}
 	return nil
 }

@@ -33,7 +33,9 @@ type Config struct {
 	Transport *transport.Transport
 	// Recover makes the first start settle for the best state it can reach.
 	Recover bool
-	Log     *slog.Logger
+	// AcceptLoss names an epoch. A catalog of it on this disk is set aside if other voters hold a rival.
+	AcceptLoss string
+	Log        *slog.Logger
 	// Fail is called if the voter cannot go on without an operator.
 	Fail func(error)
 
@@ -58,11 +60,12 @@ func CheckVoters(voters map[string]string) error {
 
 // A Voter supervises the node's etcd member.
 type Voter struct {
-	config  Config
-	names   []string // sorted; a voter's member ID is its position, from 1
-	id      uint64
-	folder  *folder
-	tunnels []net.Listener
+	config Config
+	names  []string // sorted; a voter's member ID is its position, from 1
+	id     uint64
+	folder *folder
+
+	electingSince time.Time // when recovery first saw both others run without a leader
 
 	lifetime context.Context
 	end      context.CancelFunc
@@ -70,6 +73,7 @@ type Voter struct {
 
 	mu        sync.Mutex            // held to use the disk, and to start or stop the child
 	child     atomic.Pointer[child] // nil while recovering; written under mu
+	tunnels   []string              // the voters to which one is open; under mu
 	recovered chan struct{}         // closed after the first recovery
 	died      chan error            // a child ended unasked
 }
@@ -84,10 +88,6 @@ func Start(config Config) (*Voter, error) {
 	v.recovered = make(chan struct{})
 	v.id = uint64(slices.Index(v.names, config.Name) + 1)
 	v.lifetime, v.end = context.WithCancel(context.Background())
-	if err := v.openTunnels(); err != nil {
-		v.Close()
-		return nil, err
-	}
 	config.Transport.Handle(raftProtocol, v.votersOnly(v.serveRaft))
 	config.Transport.Handle(recoveryProtocol, v.votersOnly(v.serveRecovery))
 	config.Transport.Handle(clientProtocol, v.serveClient)
@@ -111,9 +111,6 @@ func (v *Voter) Close() {
 	v.end()
 	for _, proto := range []string{raftProtocol, recoveryProtocol, clientProtocol} {
 		v.config.Transport.Handle(proto, nil)
-	}
-	for _, tunnel := range v.tunnels {
-		tunnel.Close()
 	}
 	v.workers.Wait()
 	v.mu.Lock()
@@ -149,14 +146,41 @@ func (v *Voter) supervise() {
 	}
 }
 
-// install replaces the disk's state and starts the member on it.
-func (v *Voter) install(s *state) error {
+// install replaces old, the disk's state, and starts the member.
+func (v *Voter) install(s, old *state) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if err := v.openTunnels(); err != nil {
+		return err
+	}
+	if old.Damage != "" || !s.includes(old) {
+		if err := v.keep(old); err != nil {
+			return err
+		}
+	}
 	if err := v.folder.install(s, v.id); err != nil {
 		return fmt.Errorf("write etcd's state to %s: %w", v.folder.path, err)
 	}
 	return v.startChild(s.Cluster)
+}
+
+// giveUp sets the disk's state aside, which leaves the disk empty.
+func (v *Voter) giveUp(old *state) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.keep(old); err != nil {
+		return err
+	}
+	return v.folder.clearBut("")
+}
+
+// keep has the disk's state set aside when it is replaced.
+func (v *Voter) keep(old *state) error {
+	name, err := v.folder.markToKeep(old.epoch())
+	if name != "" {
+		v.config.Log.Warn("setting this voter's catalog aside, since the one that replaces it may lack some of its commands", "folder", v.folder.asidePath(name))
+	}
+	return err
 }
 
 // errHasLeader refuses to interrupt a member that is doing useful work.
