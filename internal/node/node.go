@@ -185,7 +185,7 @@ func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 		Self: self, Dir: n.catalogDir(), PeersFile: filepath.Join(n.Dir, "peers.json"), Transport: n.transport,
 		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, AcceptLoss: n.AcceptLoss, HasData: len(n.storedFiles()) > 0, Log: n.Log,
 		AgreedTime: n.clock.Confirmed, AcceptLoneVoter: n.AcceptLoneVoter,
-		JoinToken: n.Token, FormerToken: n.FormerToken, Replaced: n.setSnapshotsAside,
+		JoinToken: n.Token, FormerToken: n.FormerToken, Replaced: n.setSnapshotsAside, SpoolFile: filepath.Join(n.Dir, "scales.json"),
 	})
 }
 

@@ -52,6 +52,8 @@ type Config struct {
 	// PeersFile, if set, is where the node notes which catalog it belongs to, how far
 	// that had got, and whom to ask at its next start should etcd not answer.
 	PeersFile string
+	// SpoolFile is where scale-outs wait for etcd. SaveScaleOut needs it, and Transport.
+	SpoolFile string
 	// HasData says that the node stores snapshots. If PeersFile does not say whose
 	// they are, it joins no catalog that knows neither the node nor any function.
 	HasData bool
@@ -107,6 +109,7 @@ type Catalog struct {
 	joinTokens joinTokens        // none with embedded etcd
 	leaving    atomic.Bool
 	cache      *cache
+	spool      spool
 	current    currentSession
 
 	before                past   // as the disk remembered it at the start
@@ -181,6 +184,9 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	})
 	if config.PeersFile != "" {
 		c.workers.Go(func() { c.keepRemembering(config.PeersFile, before, config.Replaced) })
+	}
+	if config.SpoolFile != "" {
+		c.openSpool(config.SpoolFile)
 	}
 	if c.transport != nil {
 		c.transport.Handle(copyProtocol, c.serveCopy)
@@ -257,7 +263,7 @@ func (c *Catalog) Close() error {
 		c.voter.Close()
 	}
 	if c.transport != nil {
-		for _, protocol := range []string{votersProtocol, copyProtocol, standingProtocol} {
+		for _, protocol := range []string{votersProtocol, copyProtocol, standingProtocol, spoolProtocol} {
 			c.transport.Handle(protocol, nil)
 		}
 	}
