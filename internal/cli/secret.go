@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -80,16 +81,16 @@ never an argument, since any user can read a command line.`,
 }
 
 func readSecret(cmd *cobra.Command, file string) ([]byte, error) {
-	const enough = manifest.MaxSecretBytes + 2 // to tell that it is too long
+	const enough = manifest.MaxSecretBytes + len("\uFEFF\r\n") + 1 // to tell that it is too long
 	if file != "" {
 		opened, err := os.Open(file)
 		if err != nil {
 			return nil, err
 		}
 		defer opened.Close()
-		return io.ReadAll(io.LimitReader(opened, enough))
+		return io.ReadAll(io.LimitReader(opened, int64(enough)))
 	}
-	input := bufio.NewReader(io.LimitReader(os.Stdin, enough))
+	input := bufio.NewReader(io.LimitReader(os.Stdin, int64(enough)))
 	read := func() ([]byte, error) { return io.ReadAll(input) }
 	if echoing, err := unix.IoctlGetTermios(unix.Stdin, unix.TCGETS); err == nil {
 		silent := *echoing
@@ -103,6 +104,8 @@ func readSecret(cmd *cobra.Command, file string) ([]byte, error) {
 			line, err := input.ReadBytes('\n')
 			if err == nil && moreWasPasted(silent) {
 				err = errors.New("the value has several lines, and a prompt takes one, so nothing was set; use --from-file, or a pipe")
+			} else if len(line) >= terminalLineBytes {
+				err = errors.New("the value is too long for a terminal's line, so nothing was set; use --from-file, or a pipe")
 			}
 			return line, err
 		}
@@ -117,10 +120,25 @@ func readSecret(cmd *cobra.Command, file string) ([]byte, error) {
 	}()
 	select {
 	case err := <-failure:
-		return bytes.TrimSuffix(value, []byte("\n")), err
+		return asTyped(value), err
 	case <-cmd.Context().Done():
 		return nil, cmd.Context().Err()
 	}
+}
+
+// terminalLineBytes is where Linux cuts a line, with its newline.
+const terminalLineBytes = 4096
+
+// asTyped leaves out the end of the last line. Of text, it also leaves out what Windows adds to a file.
+func asTyped(value []byte) []byte {
+	value, ended := bytes.CutSuffix(value, []byte("\n"))
+	if !utf8.Valid(value) {
+		return value
+	}
+	if ended {
+		value = bytes.TrimSuffix(value, []byte("\r"))
+	}
+	return bytes.TrimPrefix(value, []byte("\uFEFF"))
 }
 
 // moreWasPasted reports whether text follows at once. It takes that from the terminal, or the shell would run it.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -51,5 +52,37 @@ func TestSecretOfSeveralLinesIsNotCutShortAtThePrompt(t *testing.T) {
 				t.Errorf("%d bytes are left for the shell (%v)", left, err)
 			}
 		})
+	}
+}
+
+func secretFromInput(t *testing.T) (string, error) {
+	cmd := &cobra.Command{}
+	cmd.SetContext(t.Context())
+	cmd.SetErr(io.Discard)
+	value, err := readSecret(cmd, "")
+	return string(value), err
+}
+
+func TestLongSecretIsNotCutShortAtThePrompt(t *testing.T) {
+	typeAtTerminal(t, strings.Repeat("k", 4364)+"\n")
+	if value, err := secretFromInput(t); err == nil {
+		t.Errorf("it took %d bytes of 4364", len(value))
+	}
+}
+
+func TestSecretThatWasSavedOnWindowsIsTheSame(t *testing.T) {
+	defer func(former *os.File) { os.Stdin = former }(os.Stdin)
+	for saved, want := range map[string]string{"key\r\n": "key", "\uFEFFkey\r\n": "key", "key\n\n": "key\n", "\xff\r\n": "\xff\r"} {
+		read, write, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		write.WriteString(saved)
+		write.Close()
+		os.Stdin = read
+		if got, err := secretFromInput(t); got != want || err != nil {
+			t.Errorf("%q was read as %q, %v", saved, got, err)
+		}
+		read.Close()
 	}
 }
