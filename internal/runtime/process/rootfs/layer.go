@@ -86,7 +86,7 @@ func (t *Tree) add(header *tar.Header, contents io.Reader) error {
 		return nil
 	}
 	if hidden, ok := strings.CutPrefix(base, whiteoutPrefix); ok {
-		if n := dir.children[hidden]; n != nil && n.layer == t.layer {
+		if n := dir.children[hidden]; n != nil && t.isNew(dir, hidden) {
 			t.dropEarlier(n)
 		} else {
 			delete(dir.children, hidden)
@@ -97,16 +97,37 @@ func (t *Tree) add(header *tar.Header, contents io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if header.Typeflag == tar.TypeLink {
+		t.linkedIn[fileName{dir, base}] = t.layer
+		return t.attach(dir, base, n)
+	}
 	return t.place(dir, base, n)
 }
 
-// place keeps what a folder holds if another folder takes its name.
+// A fileName is one name of a file.
+type fileName struct {
+	dir  *node
+	name string
+}
+
+// isNew reports whether the present layer has made a name that exists, or written beneath it.
+func (t *Tree) isNew(dir *node, name string) bool {
+	linkedIn, isLink := t.linkedIn[fileName{dir, name}]
+	return dir.children[name].layer == t.layer || isLink && linkedIn == t.layer
+}
+
 func (t *Tree) place(dir *node, name string, n *node) error {
+	n.layer = t.layer
+	return t.attach(dir, name, n)
+}
+
+// attach keeps what a folder holds if another folder takes its name.
+func (t *Tree) attach(dir *node, name string, n *node) error {
 	old := dir.children[name]
 	if name == "." {
 		old = dir
 	}
-	switch n.layer = t.layer; {
+	switch {
 	case old != nil && old.is(unix.S_IFDIR) && n.is(unix.S_IFDIR):
 		n.number, n.children = old.number, old.children
 		*old = *n
@@ -120,9 +141,9 @@ func (t *Tree) place(dir *node, name string, n *node) error {
 
 // dropEarlier removes from a folder what the present layer has not put there.
 func (t *Tree) dropEarlier(dir *node) {
-	maps.DeleteFunc(dir.children, func(_ string, n *node) bool {
+	maps.DeleteFunc(dir.children, func(name string, n *node) bool {
 		t.dropEarlier(n)
-		return n.layer != t.layer
+		return !t.isNew(dir, name)
 	})
 }
 

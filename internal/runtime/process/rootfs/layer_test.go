@@ -162,3 +162,11 @@ func FuzzLayers(f *testing.F) {
 	f.Add("a/b=1 c->a d=>a/b | c/e=2 .wh.d a/.wh..wh..opq | a=>c/e .wh.. a/.wh.")
 	f.Fuzz(func(t *testing.T, layers string) { flatten(t, layers) })
 }
+
+func TestHardLinkDoesNotKeepAFilesFormerName(t *testing.T) {
+	for _, whiteout := range []string{"www/.wh.prices", "www/.wh..wh..opq"} {
+		if got, err := flatten(t, "www/prices=9 | www/old=>www/prices "+whiteout); err != nil || strings.Contains(got, "prices") || !strings.Contains(got, "old=9") {
+			t.Errorf("after %s the image has %s, %v", whiteout, got, err)
+		}
+	}
+}

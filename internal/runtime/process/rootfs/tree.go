@@ -54,11 +54,12 @@ func (n *node) names() []string { return slices.Sorted(maps.Keys(n.children)) }
 // A Tree is a root folder that is being put together. Names are taken from its
 // root, and symbolic links resolve inside it.
 type Tree struct {
-	root    *node
-	layer   int    // the number of the one being applied
-	nodes   int    // made so far
-	numbers uint32 // inode numbers used up
-	layers  []layerSpan
+	root     *node
+	layer    int    // the number of the one being applied
+	nodes    int    // made so far
+	numbers  uint32 // inode numbers used up
+	layers   []layerSpan
+	linkedIn map[fileName]int // the layer that made each hard link, whose file may be older
 
 	spool   *os.File // new contents wait here until the tree is written
 	spooled int64
@@ -68,7 +69,7 @@ type Tree struct {
 
 // NewTree returns an empty tree, which may fill the spool from its start.
 func NewTree(spool *os.File) *Tree {
-	t := &Tree{spool: spool}
+	t := &Tree{linkedIn: map[fileName]int{}, spool: spool}
 	t.root = t.newFolder()
 	return t
 }
