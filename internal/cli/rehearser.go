@@ -162,6 +162,9 @@ func (r *rehearser) perform(ctx context.Context) error {
 		at := time.Since(r.start)
 		if response, readings, err := r.read(limit); err == nil {
 			r.history.Add(at, readings, len(response.Unreachable)+len(r.watch.Skip))
+		} else if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			r.run.InvalidBecause = append(r.run.InvalidBecause, "it was stopped, since its token no longer works")
+			break
 		}
 		if second := at.Truncate(time.Second); second > shown {
 			shown = second

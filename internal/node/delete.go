@@ -21,7 +21,7 @@ func (l *loop) noteDeleted(view *catalog.View) (lost bool) {
 	return lost
 }
 
-// dismiss ends all that belongs to a deleted function, but its rights.
+// dismiss ends all that belongs to a deleted function, but its rights and the connections that its instances need to finish their work.
 func (l *loop) dismiss(f *function) {
 	var snapshots []string
 	for _, publication := range f.record.History() {
@@ -30,12 +30,11 @@ func (l *loop) dismiss(f *function) {
 	f.rules.Delete(l.now(), wasDeleted, snapshots)
 	f.record, f.main, f.canary, f.dismissed = catalog.Function{}, nil, nil, true
 	delete(l.unservable, f)
-	l.databases.Forget(f.name)
 	l.output.Forget(f.name)
 	l.scaleOuts.fail(f.name, wasDeleted)
 }
 
-// clearDeleted closes the connections that a deleted function's last requests may have opened again.
+// clearDeleted closes a deleted function's connections once its last instance has gone.
 func (l *loop) clearDeleted(f *function) {
 	if f.dismissed && f.pool.Status().Live == 0 {
 		f.dismissed = false

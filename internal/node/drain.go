@@ -292,6 +292,7 @@ func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) err
 		moving.Go(func() { dr.moveCopies(ctx, handOver) })
 		select {
 		case <-d.emptied:
+		case <-d.ended:
 		case <-ctx.Done():
 			dr.log.Warn("stopping before the drain has ended", "waiting_for", *d.waitingFor.Load())
 		case <-dr.catalog.Done():

@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/forktree/forktree/internal/control/access"
 	"github.com/forktree/forktree/internal/control/rehearsal"
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/plan"
@@ -13,7 +14,16 @@ import (
 )
 
 func (n *node) passes() gateway.Passes {
-	return gateway.Passes{Key: identity.PassKey(n.Token), Now: n.clock.Now}
+	apiToken := identity.APIToken(n.Token)
+	return gateway.Passes{Key: identity.PassKey(n.Token), Now: n.clock.Now, Valid: func(hash string) bool {
+		view := n.catalog.View()
+		for _, token := range view.Tokens {
+			if token.Hash == hash {
+				return token.State(access.Issuer{Key: apiToken, Epoch: view.Epoch}, n.clock.Now()) == access.Valid
+			}
+		}
+		return false
+	}}
 }
 
 // readForRehearsal is api.Rehearsals.Read.

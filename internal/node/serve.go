@@ -123,7 +123,7 @@ func (n *node) State(function string) api.NodeState {
 	state := api.NodeState{
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
 		Lead: roles.lead, ReachesThroughOthers: cuts.nodes, UnreachableSites: cuts.sites,
-		Draining: n.drainer.reached(rules.Replacing), Heat: n.heat(), StandbyLimit: n.StandbyLimit,
+		Draining: n.drainer.reached(rules.Replacing) || n.drainer.stopping.Load(), Heat: n.heat(), StandbyLimit: n.StandbyLimit,
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
 	for _, f := range *n.loop.functions.Load() {

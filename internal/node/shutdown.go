@@ -3,11 +3,17 @@ package node
 import (
 	"context"
 	"io"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/control/api"
 	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/chain"
+	rules "github.com/forktree/forktree/internal/plan/node"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/serve/gateway"
 )
 
@@ -17,6 +23,8 @@ const (
 	// lastWordTime is for the errors of requests that outlast a stop to reach their
 	// clients, and for the rights that they held to move.
 	lastWordTime = 2 * time.Second
+	// graceLimit is the longest that an instance takes to end, once it no longer waits for requests.
+	graceLimit = manifest.MaxGrace + 2*time.Second
 	// diskPatience is how long a node that has done all else waits for a part that uses the disk.
 	diskPatience = 10 * time.Second
 )
@@ -27,6 +35,7 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 	defer cancel()
 	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
 	defer cancel()
+	defer context.AfterFunc(draining, n.gateway.CutStreams)()
 	control.AnnounceStop()
 	n.catalog.SetLeaving(true)
 	go func() { // a signal cannot be refused
@@ -34,7 +43,7 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 			n.Log.Warn("stopping a voter that etcd cannot spare; `forktree node stop` would have asked first", "why", err)
 		}
 	}()
-	awaitCopies := n.drainer.leave(draining, publisher.HandOver)
+	awaitCopies := n.drainer.leaveOrStay(draining, publisher.HandOver)
 	defer awaitCopies()
 
 	// Deploys, removals and fencing all bring rights to the node that carries them out.
@@ -42,14 +51,21 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 	control.FinishCalls(draining)
 	n.drainer.settle(draining)
 
-	n.awaitRequests(closing, front)
+	front.Drain(closing)
+	// With no successor, other nodes' instances may still need this one's, its vote and its planner.
+	together := !n.drainer.reached(rules.Replacing) && len(callGraph(n.catalog.View())) > 0
+	if !together {
+		n.mesh.Drain(closing)
+	}
 	late := closing.Err() != nil
-	if n.finishInstances(); !late {
+	if n.finishInstances(closing, together); !late && !together {
 		return
 	}
 	lastWord, cancel := context.WithTimeout(context.Background(), lastWordTime)
 	defer cancel()
-	n.failRequests()
+	if late {
+		n.failRequests()
+	}
 	n.awaitRequests(lastWord, front)
 	n.drainer.settle(lastWord)
 }
@@ -61,17 +77,51 @@ func (n *node) awaitRequests(ctx context.Context, front *gateway.Server) {
 	n.mesh.Drain(ctx)
 }
 
-// finishInstances gives their grace to the instances that a drain has left, as
-// it does when no other node can take over.
-func (n *node) finishInstances() {
+// finishInstances gives their grace to the instances that a drain has left, as it does when no other node can take over.
+// Callers end before the functions that they call: those of this node, and if it stops together with others, theirs too.
+func (n *node) finishInstances(closing context.Context, together bool) {
+	graph := callGraph(n.catalog.View())
+	closed, _ := closing.Deadline()
+	// Each link of a chain on another node keeps to the limits of finishPool.
+	ctx, cancel := context.WithDeadline(context.Background(), closed.Add(time.Duration(min(len(graph), chain.MaxDepth))*(closeTime+graceLimit)))
+	defer cancel()
+	if !together {
+		cancel()
+	}
+	remote := &remoteCallers{node: n, heard: map[string]remoteInstances{}}
+	functions, ended := *n.loop.functions.Load(), map[string]chan struct{}{}
+	for _, f := range functions {
+		ended[f.name] = make(chan struct{})
+	}
+	var pools sync.WaitGroup
+	for _, f := range functions {
+		pools.Go(func() {
+			defer close(ended[f.name])
+			callers := graph.Upstream(f.name)
+			for _, caller := range callers {
+				if ended[caller] != nil {
+					<-ended[caller]
+				}
+			}
+			remote.await(ctx, callers)
+			finishPool(f.pool, max(time.Until(closed), closeTime))
+		})
+	}
+	pools.Wait()
+	remote.await(ctx, slices.Collect(maps.Keys(graph)))
+}
+
+// finishPool waits for a pool's requests for so long, and then for its instances' grace.
+func finishPool(pool *dispatch.Pool, patience time.Duration) {
+	defer time.AfterFunc(patience, pool.Hurry).Stop()
 	finished := make(chan struct{})
 	go func() {
-		n.shutDownPools()
+		pool.Shutdown()
 		close(finished)
 	}()
 	select {
 	case <-finished:
-	case <-time.After(manifest.MaxGrace + time.Second):
+	case <-time.After(patience + graceLimit):
 	}
 }
 

@@ -98,6 +98,12 @@ type Instance interface {
 	PID() int
 }
 
+// A Hurrier is an Instance that can stop without waiting for its requests.
+type Hurrier interface {
+	// Hurry is Stop, but the grace begins once the answers' bodies are closed, if not before. Other open requests may fail.
+	Hurry()
+}
+
 // A Streamer is an Instance whose messages need not be whole.
 type Streamer interface {
 	// Exchange is Invoke, but returns as soon as the answer's head is there. The timeout bounds the wait for that, from

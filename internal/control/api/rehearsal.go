@@ -44,14 +44,14 @@ func (s *Server) BeginRehearsal(ctx context.Context, request *apiv1.BeginRehears
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if len(request.Generators) == 0 {
-		return &apiv1.BeginRehearsalResponse{Pass: s.passFor(request.Function, plan)}, nil
+		return &apiv1.BeginRehearsalResponse{Pass: s.passFor(request.Function, callerOf(ctx).hash, plan)}, nil
 	}
 	members := slices.DeleteFunc(slices.Clone(view.Members), func(m catalog.Member) bool { return !slices.Contains(request.Generators, m.Name) })
 	if len(members) != len(request.Generators) || len(members) > rehearsal.MaxGenerators {
 		return nil, errorf(connect.CodeInvalidArgument, "the generators must be different members, and %d at most", rehearsal.MaxGenerators)
 	}
 	_, failed := askEachWithin(ctx, members, fanOutPatience, func(ctx context.Context, node string) (*apiv1.GenerateResponse, error) {
-		return s.rehearser(node).Generate(ctx, &apiv1.GenerateRequest{Rehearsal: request})
+		return s.rehearser(node).Generate(ctx, &apiv1.GenerateRequest{Rehearsal: request, Holder: callerOf(ctx).hash})
 	})
 	if len(failed) > 0 {
 		s.readEach(ctx, members, &apiv1.WatchRehearsalRequest{Function: request.Function, Id: request.Id, EndedAfter: durationpb.New(0)})
@@ -70,8 +70,8 @@ func planOf(request *apiv1.BeginRehearsalRequest) (plan rehearsal.Plan, err erro
 	return plan, plan.Validate()
 }
 
-func (s *Server) passFor(function string, plan rehearsal.Plan) string {
-	return s.config.Rehearsals.Passes.Issue(function, plan.Samples, plan.For+passSlack)
+func (s *Server) passFor(function, holder string, plan rehearsal.Plan) string {
+	return s.config.Rehearsals.Passes.Issue(function, holder, plan.Samples, plan.For+passSlack)
 }
 
 // WatchRehearsal implements RehearsalService.
@@ -124,7 +124,7 @@ func (s *Server) Generate(_ context.Context, request *apiv1.GenerateRequest) (*a
 		return nil, errorf(connect.CodeInvalidArgument, "this node has no part in a valid plan (%v)", err)
 	}
 	return &apiv1.GenerateResponse{}, s.generators.Start(begin.Function+"/"+begin.Id, rehearsal.Job{
-		Plan: plan, Gateways: []rehearsal.Gateway{*s.config.Rehearsals.Read(nil).Gateway}, Pass: s.passFor(begin.Function, plan),
+		Plan: plan, Gateways: []rehearsal.Gateway{*s.config.Rehearsals.Read(nil).Gateway}, Pass: s.passFor(begin.Function, request.Holder, plan),
 		Part: part, Parts: len(begin.Generators), Start: time.Now(),
 	})
 }

@@ -54,7 +54,7 @@ func TestQueuesGoByPriorityAndThenByWorkBegun(t *testing.T) {
 
 func TestNoFunctionIsUpstreamOfItsOwnCycle(t *testing.T) {
 	g := Graph{"web": {"a", "b"}, "a": {"a", "b"}, "b": {"c"}, "c": {"a", "log"}}
-	for function, want := range map[string][]string{"web": nil, "a": {"web"}, "b": {"web"}, "c": nil, "log": {"c"}} {
+	for function, want := range map[string][]string{"web": nil, "a": {"web"}, "b": {"web"}, "c": {"web"}, "log": {"a", "b", "c", "web"}} {
 		if got := g.Upstream(function); !slices.Equal(got, want) {
 			t.Errorf("upstream of %s: got %v, want %v", function, got, want)
 		}

@@ -5,9 +5,26 @@ import "slices"
 // A Graph holds each function's calls, as its manifest lists them.
 type Graph map[string][]string
 
-// Upstream returns the functions that call the given one, and that it cannot reach in turn. They should end first,
+// Upstream returns the functions that can reach the given one, and that it cannot reach in turn. They should end first,
 // since they may need it to finish their work.
 func (g Graph) Upstream(function string) (callers []string) {
+	reversed := Graph{}
+	for caller, callees := range g {
+		for _, callee := range callees {
+			reversed[callee] = append(reversed[callee], caller)
+		}
+	}
+	reached := g.reach(function)
+	for caller := range reversed.reach(function) {
+		if !reached[caller] {
+			callers = append(callers, caller)
+		}
+	}
+	slices.Sort(callers)
+	return callers
+}
+
+func (g Graph) reach(function string) map[string]bool {
 	reached := map[string]bool{function: true}
 	for queue := []string{function}; len(queue) > 0; queue = queue[1:] {
 		for _, callee := range g[queue[0]] {
@@ -16,13 +33,7 @@ func (g Graph) Upstream(function string) (callers []string) {
 			}
 		}
 	}
-	for caller, callees := range g {
-		if !reached[caller] && slices.Contains(callees, function) {
-			callers = append(callers, caller)
-		}
-	}
-	slices.Sort(callers)
-	return callers
+	return reached
 }
 
 // Priorities returns, for each function that needs more than its own, the highest priority of those that can reach it.

@@ -52,6 +52,17 @@ func (in *instance) Stop() {
 	in.stopping = true
 }
 
+// Hurry implements runtime.Hurrier.
+func (in *instance) Hurry() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.requests > 0 || !in.stopping {
+		go in.terminate()
+	}
+	in.stopping = true
+	in.requests++ // so that the last one's end sends no second signal
+}
+
 // A server may tidy up after its last request for one such part of its grace, and gets SIGTERM only then. A signal
 // in the midst of that can be lost: Python ignores what a handler raises within a finalizer, even sys.exit.
 const tidyingPart = 40

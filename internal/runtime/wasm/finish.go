@@ -21,6 +21,12 @@ var errStopped = errors.New("it was stopped")
 
 func (in *instance) Stop() { in.stop(errStopped) }
 
+// Hurry implements runtime.Hurrier.
+func (in *instance) Hurry() {
+	in.Stop()
+	in.line.hurry()
+}
+
 // stop first lets the requests end for which somebody still waits.
 func (in *instance) stop(cause error) {
 	in.stopOnce.Do(func() {

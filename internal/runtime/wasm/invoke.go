@@ -73,6 +73,10 @@ func (in *instance) run(ctx context.Context, dst, encoded []byte, patience, time
 		case <-clientGone:
 			clientGone = nil
 			in.notify(r, wire.HangUp)
+		case <-in.line.hurried:
+			if in.line.abandon(r) {
+				return r, &death{runtime.ErrCrashed, errStopped}
+			}
 		case <-timer.C:
 			again, overdue := in.line.review(r, patience, timeout)
 			if overdue {

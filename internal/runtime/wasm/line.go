@@ -34,6 +34,8 @@ type line struct {
 	joined   uint64        // requests so far, which numbers their tickets
 	overdue  int           // open requests for which nobody waits
 	refusal  error         // why no more may join
+	hurried  chan struct{} // closed when requests are no longer waited for
+	hurry    func()        // closes it
 	drained  chan struct{} // closed once there is a refusal, and nobody waits for a request
 }
 
@@ -68,7 +70,8 @@ func (l *line) openClaims() (*os.File, error) {
 		file.Close()
 		return nil, err
 	}
-	l.drained = make(chan struct{})
+	l.drained, l.hurried = make(chan struct{}), make(chan struct{})
+	l.hurry = sync.OnceFunc(func() { close(l.hurried) })
 	return file, nil
 }
 

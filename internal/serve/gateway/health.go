@@ -24,11 +24,14 @@ func (g *Gateway) SetDraining(draining bool) {
 	g.streams.setDraining(draining)
 }
 
+// CutStreams aborts the streams that have outlasted a stopping node's drain.
+func (g *Gateway) CutStreams() { g.streams.endOlder(lastingStream) }
+
 // GiveUp is for a node that is about to exit. No request is tried from now on, so one
 // whose try fails is answered with the error. Streams are aborted.
 func (g *Gateway) GiveUp() {
 	g.givenUp.Store(true)
-	g.streams.endAll()
+	g.streams.endOlder(0)
 }
 
 // SetCutOff fails the readiness check of a node that could answer no request.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
 const (
@@ -46,6 +47,7 @@ type usage struct{ bytes, descriptors int64 }
 
 // An openStream is one exchange's place in the room.
 type openStream struct {
+	pool   *dispatch.Pool // of its function; nil for an HTTP/2 connection's own place
 	client fair.Client
 	path   uint64
 	fixed  int64 // bytes that it holds while it is idle
@@ -155,6 +157,8 @@ func (r *streamRoom) charge(s *openStream, more usage) {
 // sweep charges streams for what waits for slow readers, and ends those that a drain or a full room must.
 // So a piece that is passed on at once costs no more than a reading of the clock.
 func (r *streamRoom) sweep() {
+	cut := cuts{}
+	defer cut.report()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -164,7 +168,7 @@ func (r *streamRoom) sweep() {
 		if lasted := now.Sub(s.began); lasted >= lastingStream {
 			r.paths.add(age, s.path)
 			if !r.drainingSince.IsZero() && s.grace >= 0 && min(now.Sub(r.drainingSince), lasted) >= s.grace {
-				r.end(s)
+				r.end(s, cut, "their node drains; see stream_grace")
 				continue
 			}
 		}
@@ -181,7 +185,7 @@ func (r *streamRoom) sweep() {
 			slow = append(slow, slowStream{s, waste})
 		}
 	}
-	r.shed(slow)
+	r.shed(slow, cut)
 	r.sweeping = len(r.open) > 0
 	if r.sweeping {
 		time.AfterFunc(sweepEvery, r.sweep)
@@ -194,7 +198,7 @@ type slowStream struct {
 }
 
 // shed ends slow streams while the room is overfull: those of hogs, and then the most wasteful.
-func (r *streamRoom) shed(slow []slowStream) {
+func (r *streamRoom) shed(slow []slowStream, cut cuts) {
 	if r.total.bytes <= r.limit {
 		return
 	}
@@ -202,22 +206,45 @@ func (r *streamRoom) shed(slow []slowStream) {
 	for _, hogsOnly := range []bool{true, false} {
 		for _, s := range slow {
 			if r.total.bytes > r.limit && (!hogsOnly || r.isHog(s.client)) {
-				r.end(s.openStream)
+				r.end(s.openStream, cut, "their readers were behind; see --stream-memory-mb")
 			}
 		}
 	}
 }
 
-func (r *streamRoom) end(s *openStream) {
-	s.abort()
-	r.remove(s)
+// cuts counts the streams that were aborted together, so that they make one event.
+type cuts map[cause]int
+
+type cause struct {
+	pool *dispatch.Pool
+	why  string
 }
 
-func (r *streamRoom) endAll() {
+func (c cuts) report() {
+	for cause, streams := range c {
+		if cause.pool != nil {
+			cause.pool.ReportCutStreams(streams, cause.why)
+		}
+	}
+}
+
+func (r *streamRoom) end(s *openStream, cut cuts, why string) {
+	if _, open := r.open[s]; open {
+		s.abort()
+		r.remove(s)
+		cut[cause{s.pool, why}]++
+	}
+}
+
+func (r *streamRoom) endOlder(age time.Duration) {
+	cut := cuts{}
+	defer cut.report()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for s := range r.open {
-		r.end(s)
+		if time.Since(s.began) >= age {
+			r.end(s, cut, "their node stops; see --drain-timeout")
+		}
 	}
 }
 

@@ -270,8 +270,10 @@ func (x *WatchRehearsalResponse) GetShortfalls() []*Shortfall {
 }
 
 type GenerateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rehearsal     *BeginRehearsalRequest `protobuf:"bytes,1,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Rehearsal *BeginRehearsalRequest `protobuf:"bytes,1,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
+	// The hash of the named token that asked, with which the load ends.
+	Holder        string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *GenerateRequest) GetRehearsal() *BeginRehearsalRequest {
 		return x.Rehearsal
 	}
 	return nil
+}
+
+func (x *GenerateRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
 }
 
 type GenerateResponse struct {
@@ -479,9 +488,10 @@ const file_forktree_v1_rehearsal_proto_rawDesc = "" +
 	"\vunreachable\x18\x02 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\x126\n" +
 	"\n" +
 	"shortfalls\x18\x03 \x03(\v2\x16.forktree.v1.ShortfallR\n" +
-	"shortfalls\"S\n" +
+	"shortfalls\"k\n" +
 	"\x0fGenerateRequest\x12@\n" +
-	"\trehearsal\x18\x01 \x01(\v2\".forktree.v1.BeginRehearsalRequestR\trehearsal\"\x12\n" +
+	"\trehearsal\x18\x01 \x01(\v2\".forktree.v1.BeginRehearsalRequestR\trehearsal\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\"\x12\n" +
 	"\x10GenerateResponse\"e\n" +
 	"\vReadRequest\x128\n" +
 	"\x05watch\x18\x01 \x01(\v2\".forktree.v1.WatchRehearsalRequestR\x05watch\x12\x1c\n" +
