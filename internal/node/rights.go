@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// the time that a read has been taking.
 	pingTimeout = 500 * time.Millisecond
 	giftRetry   = 20 * time.Millisecond
+	// viewLag is how long the node's view may trail that of the planner which ordered a gift.
+	viewLag = time.Second
 )
 
 // syncRights gives each pool whose parcels have changed the new ones.
@@ -52,7 +55,7 @@ func (l *loop) give(f *function, to map[string]int, recall bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout+2*l.catalog.ReadTime())
 	defer cancel()
 	if l.catalog.Ping(ctx) == nil {
-		if gift, ok := f.pool.BeginGift(to, recall); ok && !l.commit(f, gift) {
+		if gift, ok := f.pool.BeginGift(withoutRefused(l.catalog.View(), to), recall); ok && !l.commit(f, gift) {
 			return
 		}
 	}
@@ -64,15 +67,38 @@ func (l *loop) give(f *function, to map[string]int, recall bool) {
 	})
 }
 
-// commit reports whether the gift's outcome is known, which it is unless the
-// node is stopping.
+// withoutRefused leaves out the recipients for whose sake the ledger would refuse the whole gift.
+func withoutRefused(view *catalog.View, to map[string]int) map[string]int {
+	to = maps.Clone(to)
+	maps.DeleteFunc(to, func(name string, _ int) bool {
+		member, listed := view.Member(name)
+		return name != quota.Nobody && (!listed || member.Draining || member.Fenced)
+	})
+	return to
+}
+
+// stillWanted reports whether the ledger would take a gift, as far as the view shows.
+func stillWanted(view *catalog.View, function string, to map[string]int) bool {
+	fn, deployed := view.Functions[function]
+	burnsTooMany := deployed && to[quota.Nobody] > max(0, fn.Minted-fn.Spec.Quota)
+	return !burnsTooMany && len(withoutRefused(view, to)) == len(to)
+}
+
+// commit reports whether the gift's outcome is known, which it is unless the node is stopping.
+// A gift that waits for instances to end is withdrawn if its reason passes before the ledger has heard of it.
 func (l *loop) commit(f *function, gift quota.Gift) bool {
-	for {
+	for began, sent := time.Now(), false; ; {
 		if f.pool.Covered() {
+			sent = true
 			err := l.catalog.Give(context.Background(), f.name, gift.Spend, gift.Keep, gift.To)
+			if errors.Is(err, catalog.ErrRefused) {
+				l.Log.Info("rights did not move", "function", f.name, "err", err)
+			}
 			if err == nil || errors.Is(err, catalog.ErrSpent) || errors.Is(err, catalog.ErrRefused) {
 				return true
 			}
+		} else if !sent && time.Since(began) > viewLag && !stillWanted(l.catalog.View(), f.name, gift.To) {
+			return true
 		}
 		select {
 		case <-time.After(giftRetry):

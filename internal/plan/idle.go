@@ -52,7 +52,7 @@ func (s *SiteSummary) IsNews(was *SiteSummary) bool {
 	return isNews(was, s, func(s *SiteSummary) {
 		s.Room, s.Limit, s.Useful, s.Spendable, s.Users, s.LargestRoom, s.Unused = min(s.Room, 1), 0, 0, 0, 0, 0, 0
 		s.Covered, s.CoveredNow, s.Capacity, s.Lookahead, s.Contested = 0, 0, 0, 0, 0
-		s.Holders, s.Doors, s.Short = nil, nil, nil
+		s.Holders, s.Doors, s.Short, s.Vacant = nil, nil, nil, false
 	})
 }
 
@@ -64,7 +64,7 @@ func (p *SitePlan) IsNews(was *SitePlan) bool {
 			magnitude := time.Duration(bits.Len64(uint64(site.RoundTrip / (4 * time.Millisecond))))
 			spill = append(spill, route.Site{Nodes: site.Nodes, RoundTrip: magnitude})
 		}
-		p.Outlook.FleetRoom, p.Attainable, p.Holders, p.Spill = 0, 0, 0, spill
+		p.Outlook.FleetRoom, p.Attainable, p.Holders, p.Spill, p.Cornered = 0, 0, 0, spill, false
 	})
 }
 

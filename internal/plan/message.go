@@ -108,6 +108,9 @@ type Local struct {
 	Leaving  int `cbor:",omitempty"` // of those, set aside for a gift
 	Limit    int // instances that usable rights and room allow
 	Capacity int // instances that it has or can have at once
+	// Stalled says that a start is overdue, or has just been given up for that. Overdue are those of Live not to count on.
+	Stalled bool `cbor:",omitempty"`
+	Overdue int  `cbor:",omitempty"`
 	// Ceiling is the most instances that it has memory for, where each needs its
 	// own, or 0 if it does not fit the snapshot. Otherwise it is nil.
 	Ceiling *int `cbor:",omitempty"`
@@ -200,6 +203,8 @@ type Outlook struct {
 	Lasting, Starting int `cbor:",omitempty"`
 	FleetRoom         int // of the nodes that the lead can reach
 	FleetHeld         int // their rights
+	// Overdue are starts that have taken far longer than usual. They are not among Starting.
+	Overdue int `cbor:",omitempty"`
 	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.
 	FleetWanted int `cbor:",omitempty"`
 	// Awaiting says that other rights went out of reach so lately that they may
@@ -218,6 +223,9 @@ type Outlook struct {
 	Refusal string `cbor:",omitempty"`
 	Service time.Duration
 }
+
+// Short reports whether fewer instances are ready than are wanted.
+func (o Outlook) Short() bool { return min(o.FleetReady, o.Lasting) < o.FleetWanted }
 
 // A ScaleOut is a site's automatic request for more instances, still open.
 type ScaleOut struct {
@@ -250,7 +258,7 @@ type SiteSummary struct {
 	Unaware      bool   `cbor:",omitempty"` // some node that reports has not heard of the function
 	Outdated     bool   // some node serves an older snapshot
 	Refusal      string `cbor:",omitempty"` // as in Outlook
-	Checking     bool   `cbor:",omitempty"` // some node is
+	Checking     bool   `cbor:",omitempty"` // some node is, or is Stalled
 	Lost         bool   `cbor:",omitempty"` // some node is
 
 	Entry demand.Trend
@@ -291,6 +299,11 @@ type SiteSummary struct {
 	Lasting, Kept int `cbor:",omitempty"`
 	// Starting are the instances that nodes have been asked for or have begun, and that are not ready.
 	Starting int `cbor:",omitempty"`
+	Overdue  int `cbor:",omitempty"` // as in Local
+	// Reserve is the part of Want that is for a lost site's buyers.
+	Reserve int `cbor:",omitempty"`
+	// Vacant says that it has room which no function is allotted.
+	Vacant bool `cbor:",omitempty"`
 	// Departing are the rights in use on nodes that drain, which cannot serve their instances' successors.
 	Departing int `cbor:",omitempty"`
 	// Successors are the rights that it needs beyond Ready, to start slow instances before it ends those that they replace.
@@ -344,6 +357,8 @@ type SitePlan struct {
 	Min int `cbor:",omitempty"`
 	// Due is its part of Function.Due.
 	Due int `cbor:",omitempty"`
+	// Cornered says that the function is called, and that no other site has room for it.
+	Cornered bool `cbor:",omitempty"`
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.

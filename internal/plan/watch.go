@@ -35,7 +35,7 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	wanted := w.Hold.Instances
 	if o.HoldOrder >= w.Hold.Order {
 		w.outlook = o
-		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) && !o.NoSpare {
+		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) && !o.NoSpare || o.Overdue > 0 {
 			w.fullSince = 0
 		} else if w.fullSince == 0 {
 			w.fullSince = now
@@ -75,8 +75,8 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 		end.Failure = "the instances were not ready in time; " + o.Refusal
 	case o.Outgoing > 0:
 		end.Failure = "a release was still replacing the instances"
-	case o.Starting > 0 && o.FleetReady+o.Starting >= wanted:
-		end.Failure = "the instances were not ready in time; " + StillStarting(o.Starting)
+	case o.Starting+o.Overdue > 0 && o.FleetReady+o.Starting+o.Overdue >= wanted:
+		end.Failure = "the instances were not ready in time; " + StillStarting(o.Starting+o.Overdue)
 	default:
 		end.Failure = "the instances were not ready in time; the nodes' events say why, unless etcd is down with rights on the move"
 	}

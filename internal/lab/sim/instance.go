@@ -74,6 +74,9 @@ func (d *deployment) fork(source *instances.Source) {
 	}
 	in.image.pins, in.image.awaitedUntil = in.image.pins+1, 0
 	in.wholeAtBirth, in.saved = in.image.whole, saved
+	if d.startHangs != nil && d.startHangs(d) {
+		return
+	}
 	sample := func() {
 		if !in.killed {
 			in.hot = d.fn.costs.HotChunks

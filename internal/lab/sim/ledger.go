@@ -173,6 +173,8 @@ func (d *deployment) give(to map[string]int, recall bool) {
 		return
 	}
 	d.node.after(d.roundTrip(d.ledger.leader)+d.quorumTrip(d.ledger.leader), func() {
+		to := maps.Clone(to)
+		maps.DeleteFunc(to, func(name string, _ int) bool { return name != quota.Nobody && d.named[name].refusesRights() })
 		gift, ok := d.core.BeginGift(to, recall)
 		if !ok {
 			d.giving = false
@@ -190,14 +192,16 @@ func (d *deployment) give(to map[string]int, recall bool) {
 	})
 }
 
-// spend applies a gift, unless one of its parcels is gone or a recipient is fenced.
+func (m *machine) refusesRights() bool { return m.fenced || m.draining }
+
+// spend applies a gift, unless one of its parcels is gone or a recipient is fenced or drains.
 func (w *world) spend(f *function, from *machine, gift quota.Gift) {
 	kept := slices.DeleteFunc(slices.Clone(f.parcels[from.index]), func(p quota.Parcel) bool { return slices.Contains(gift.Spend, p.ID) })
 	if len(kept)+len(gift.Spend) != len(f.parcels[from.index]) {
 		return
 	}
 	for name := range gift.To {
-		if name != quota.Nobody && w.named[name].fenced {
+		if name != quota.Nobody && w.named[name].refusesRights() {
 			return
 		}
 	}

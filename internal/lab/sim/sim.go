@@ -79,6 +79,7 @@ type world struct {
 	steer        func(*scenario.Arrival)               // if set, may change where a buyer enters
 	clientOf     func(scenario.Arrival) fair.Client    // if set, tells buyers apart; those of a bench run have one address
 	overseeEnd   func(*buyer, result)                  // if set, sees every buyer as it is scored
+	startHangs   func(*deployment) bool                // if set, says which starts never end
 	overseeFence func(victim *machine)                 // if set, sees every fencing command start
 }
 

@@ -5,7 +5,6 @@ package allot
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -13,10 +12,15 @@ import (
 type Claim struct {
 	Priority int
 	Min      int // comes before every priority
-	Held     int // only a higher priority takes from these
+	Held     int // only a higher priority or a callee takes from these
+	Demand   int // requests that come now call for these
 	Urgent   int // requests need these now, so a lower priority makes way where the image is, though other nodes have room
 	Need     int // what it may take from equals too, as far as its fair share
 	Want     int // Need, with headroom that is kept from lower priorities
+	Reserve  int // beyond Want, in room that no function needs
+
+	Callees  map[*Claim]bool // of the functions that it can reach
+	Cornered bool            // no other site has room for it
 
 	// A function that runs nowhere may take the site's last instance of an equal that also runs elsewhere.
 	RunsNowhere, RunsElsewhere bool
@@ -30,8 +34,9 @@ type Claim struct {
 
 // A Place is a function's part of one node.
 type Place struct {
-	Allotted  int // begins as the instances that it has there
-	Meanwhile int // what it may have until Slow claims have made way
+	Allotted  int  // begins as the instances that it has there
+	Meanwhile int  // what it may have until Slow claims have made way
+	Outranked bool // a higher priority has taken some
 
 	Lasting   int // of those, the ones that are ready and have not been told to end
 	Min, Held int // of those, the ones that make up the claim's
@@ -118,14 +123,18 @@ func (c *Claim) settle() {
 // meet takes claims in order of priority.
 func (s *Site) meet(claims []*Claim) {
 	for _, equals := range byPriority(claims) {
-		s.raise(equals, func(c *Claim) int { return c.Min })
+		s.raise(equals, Minimum)
 	}
 	for _, equals := range byPriority(claims) {
 		for _, c := range equals {
 			s.placeNamed(c)
 		}
-		s.raise(equals, func(c *Claim) int { return c.Need })
-		s.raise(equals, func(c *Claim) int { return c.Want })
+		s.raise(equals, Demand)
+		s.raise(equals, Forecast)
+		s.raise(equals, Headroom)
+	}
+	for _, equals := range byPriority(claims) {
+		s.raise(equals, Reserve)
 	}
 }
 
@@ -139,12 +148,12 @@ func byPriority(sorted []*Claim) (groups [][]*Claim) {
 	return groups
 }
 
-// raise gives one more instance to whichever claim has fewest, until each has its goal or can get no more.
-func (s *Site) raise(claims []*Claim, goal func(*Claim) int) {
-	short := slices.DeleteFunc(slices.Clone(claims), func(c *Claim) bool { return c.total >= goal(c) })
+// raise gives one more instance to whichever claim has fewest, until each has all of that kind or can get no more.
+func (s *Site) raise(claims []*Claim, kind Kind) {
+	short := slices.DeleteFunc(slices.Clone(claims), func(c *Claim) bool { return c.total >= c.upTo(kind) })
 	for len(short) > 0 {
 		c := slices.MinFunc(short, func(a, b *Claim) int { return cmp.Compare(a.total, b.total) })
-		if !s.grow(c) || c.total >= goal(c) {
+		if !s.grow(c, kind) || c.total >= c.upTo(kind) {
 			short = slices.DeleteFunc(short, func(other *Claim) bool { return other == c })
 		}
 	}
@@ -153,7 +162,7 @@ func (s *Site) raise(claims []*Claim, goal func(*Claim) int) {
 func (s *Site) placeNamed(c *Claim) {
 	for node := range c.Places {
 		for p := &c.Places[node]; p.Allotted < p.Named; {
-			if !s.take(bid{Claim: c, nth: c.total + 1}, func(n int) bool { return n == node }) {
+			if !s.take(c.bid(c.total+1, Hold), func(n int) bool { return n == node }) {
 				break
 			}
 		}
@@ -161,14 +170,14 @@ func (s *Site) placeNamed(c *Claim) {
 }
 
 // grow finds one more instance's room, in the way that serves soonest without ending more than it must.
-func (s *Site) grow(c *Claim) bool {
-	b := bid{Claim: c, nth: c.total + 1, headroom: c.total >= max(c.Need, c.Min)}
+func (s *Site) grow(c *Claim, kind Kind) bool {
+	b := c.bid(c.total+1, kind)
 	usable := func(node int) bool { return c.Places[node].Allotted < c.Places[node].Usable }
 	anywhere := func(int) bool { return true }
 	if s.takeFree(c, usable) {
 		return true
 	}
-	if b.nth <= c.Urgent && s.take(bid{Claim: c, nth: b.nth, onlyLower: true}, usable) {
+	if b.nth <= c.Urgent && s.take(bid{Claim: c, nth: b.nth, kind: Demand, onlyLower: true}, usable) {
 		return true
 	}
 	if s.takeFree(c, anywhere) || s.take(b, usable) {
@@ -218,6 +227,9 @@ func (s *Site) take(b bid, qualifies func(node int) bool) bool {
 	}
 	for _, v := range ended {
 		s.add(v.Claim, best, -1)
+		if b.Priority > v.Priority {
+			v.Places[best].Outranked = true
+		}
 	}
 	s.add(b.Claim, best, 1)
 	return true
@@ -231,53 +243,6 @@ func (s *Site) add(c *Claim, node, instances int) {
 	if !slices.Contains(s.holders[node], c) {
 		s.holders[node] = append(s.holders[node], c)
 	}
-}
-
-// A bid is a claim's for its nth instance.
-type bid struct {
-	*Claim
-	nth       int
-	headroom  bool
-	onlyLower bool
-}
-
-// leaves returns the instances that the bid cannot take from another claim, in the site and of those on one node.
-func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
-	p := &other.Places[node]
-	held, heldHere := max(other.Min, other.Held), max(p.Min, p.Held)
-	switch {
-	case other.Priority < b.Priority && b.headroom:
-		return max(held, min(other.Need, 1)), heldHere
-	case other.Priority < b.Priority:
-		return other.Min, p.Min
-	case other == b.Claim || b.headroom || b.onlyLower:
-	case b.nth <= b.Min:
-		return held, heldHere
-	case other.Priority > b.Priority:
-	case b.nth == 1 && b.RunsNowhere && other.RunsElsewhere:
-		return held, heldHere
-	default: // the other is left with no fewer than the bidder, so it cannot take the room back
-		return max(held, min(other.Need, b.nth)), heldHere
-	}
-	return math.MaxInt, math.MaxInt
-}
-
-// A victim is one instance that would end.
-type victim struct {
-	*Claim
-	inSite, onNode int  // its function's, with itself
-	lasting        bool // false if it has not started, or is ending anyway
-}
-
-// compareVictims puts first those that are not serving. So the next division chooses the same ones, however slowly they end.
-func compareVictims(a, b victim) int {
-	return cmp.Or(
-		btoi(a.lasting)-btoi(b.lasting),
-		btoi(a.inSite <= a.Need)-btoi(b.inSite <= b.Need),
-		cmp.Compare(a.Priority, b.Priority),
-		b.inSite-a.inSite,
-		b.onNode-a.onNode,
-	)
 }
 
 func compareHarm(a, b []victim) int {

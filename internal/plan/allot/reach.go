@@ -25,7 +25,7 @@ func (s *Site) reach(c *Claim, goal int, onEach []int) (total int) {
 	if total >= goal {
 		return total
 	}
-	b, taken := bid{Claim: c, nth: goal}, map[*Claim]int{}
+	b, taken := c.bid(goal, Forecast), map[*Claim]int{}
 	for _, usable := range []bool{true, false} {
 		for node := range s.Free {
 			if p := &c.Places[node]; total < goal && onEach[node] < p.Most && p.Usable > 0 == usable {

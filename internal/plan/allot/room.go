@@ -7,6 +7,8 @@ type Allotment struct {
 	Extra  int  `cbor:",omitempty"`
 	// MayTake says that others would be made to leave it room, so that its image is worth having on a full node.
 	MayTake bool `cbor:",omitempty"`
+	// Outranked says that a higher priority needs the room beyond the cap.
+	Outranked bool `cbor:",omitempty"`
 }
 
 // Limit lowers a number of instances to what the allotment permits.

@@ -73,7 +73,7 @@ func (w Window) Phase(now time.Time) Phase {
 type Demand struct {
 	Min    int // to run
 	Staged int // to be able to start without moving an image
-	Due    int // of those, to clear room for, as their window is about to open
+	Due    int // of those, to have room for, open windows included, while one is about to open
 	Coming int // in windows that are open, or open within a day
 }
 
@@ -85,16 +85,20 @@ func At(now time.Time, windows []Window, startTime time.Duration) (d Demand) {
 		if now.Before(w.End) && now.Add(horizon).After(w.Start) {
 			d.Coming += w.Instances
 		}
-		switch w.Phase(now) {
-		case Open:
+		phase := w.Phase(now)
+		due := phase == Open || phase != Over && !now.Before(w.Start.Add(-Lead-clearing))
+		if phase == Open {
 			d.Min += w.Instances
-			d.Staged += w.Instances
-		case Staging:
-			d.Staged += w.Instances
-			if w.Phase(now.Add(clearing)) != Staging {
-				d.Due += w.Instances
-			}
 		}
+		if due {
+			d.Due += w.Instances
+		}
+		if due || phase == Staging {
+			d.Staged += w.Instances
+		}
+	}
+	if d.Due == d.Min { // none is about to open
+		d.Due = 0
 	}
 	return d
 }

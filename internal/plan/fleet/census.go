@@ -50,6 +50,7 @@ type census struct {
 	counted     []*counted // the sites that know the function
 	outlook     plan.Outlook
 	calmService time.Duration
+	called      bool
 	chained     bool // it calls other functions, or is called
 }
 
@@ -91,6 +92,7 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		c.outlook.Outgoing += s.Outgoing
 		c.outlook.Lasting += s.Lasting
 		c.outlook.Starting += s.Starting
+		c.outlook.Overdue += s.Overdue
 		c.outlook.Refusal = cmp.Or(c.outlook.Refusal, s.Refusal)
 		c.outlook.FleetRoom += s.Room
 		c.outlook.FleetHeld += s.Rights
@@ -123,7 +125,7 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	busy := 0.0
 	for _, s := range c.counted {
 		c.outlook.Unconfirmed += max(s.Unconfirmed, s.Ready*btoi(s.HoldOrder < hold.Order))
-		busy += s.busy(0, c.outlook.Service)
+		busy += max(s.Claimed, s.busy(0, c.outlook.Service))
 	}
 	c.outlook.FleetWanted = max(c.fn.Floor(hold), c.fn.Staged, int(math.Ceil(demand.Staff(busy))))
 	for _, s := range c.counted {

@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/share"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 // planClaims tells each site what it cannot see of the function's claim to its room: its part of the minimum, which
@@ -14,6 +16,9 @@ func (c *census) planClaims() {
 	for _, s := range c.counted {
 		s.plan.Inflow = max(0, s.load-max(s.Own, s.busy(cmp.Or(s.Lookahead, time.Second), c.calmService)))
 		s.plan.Due = s.staged * c.fn.Due / max(c.fn.Staged, 1)
+		s.plan.Cornered = c.called && !slices.ContainsFunc(c.counted, func(other *counted) bool {
+			return other != s && other.Vacant && c.Map.distances[s.index][other.index] < tuning.CutOff
+		})
 	}
 	if c.fn.Min == 0 {
 		return

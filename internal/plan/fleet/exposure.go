@@ -25,7 +25,8 @@ func (c *census) limitExposure(accounts []quota.Account) {
 	for i, s := range c.counted {
 		a := &accounts[i]
 		a.Share = quota.SiteShare(c.outlook.FleetHeld, c.nodesOf(s), nodes)
-		a.Needed = min(a.Needed, cmp.Or(s.plan.Most, a.Needed))
+		beyond := max(0, a.Needed-cmp.Or(s.plan.Most, a.Needed))
+		a.Needed, a.Reserve = a.Needed-beyond, max(0, a.Reserve-beyond)
 	}
 }
 

@@ -52,7 +52,7 @@ func (p *Planner) Step(in Input) [][]plan.SitePlan {
 	}
 	for _, fn := range in.Functions {
 		c := p.census(in, fn)
-		c.chained = len(fn.Calls) > 0 || called[fn.Name]
+		c.called, c.chained = called[fn.Name], len(fn.Calls) > 0 || called[fn.Name]
 		c.decide(plans)
 	}
 	p.steppedAt = in.Now

@@ -84,12 +84,12 @@ func (c *census) divideFloor(hold plan.Hold) {
 // needsStandIn says that one instance must run for a site that has requests and cannot start its own.
 // Where starts are slow a site with no instance is offered no requests, so none would start otherwise.
 func (c *census) needsStandIn() bool {
-	at := slices.IndexFunc(c.counted, func(s *counted) bool { return s.Want > 0 && s.Live == 0 })
+	at := slices.IndexFunc(c.counted, func(s *counted) bool { return s.Want > 0 && s.Live == s.Overdue })
 	if at < 0 || !c.policy.Automatic() {
 		c.standIn, c.unservedSince = false, 0
 		return false
 	}
-	if c.unservedSince == 0 || slices.ContainsFunc(c.counted, func(s *counted) bool { return len(s.Serving)+len(s.Arriving)+s.Live > 0 }) {
+	if c.unservedSince == 0 || slices.ContainsFunc(c.counted, func(s *counted) bool { return len(s.Serving)*btoi(s.Overdue == 0)+len(s.Arriving)+s.Live > s.Overdue }) {
 		c.unservedSince = c.Now
 	}
 	// Rights are worth waiting for only if the site could use them.

@@ -10,7 +10,7 @@ import (
 )
 
 // dividePins is divideFloor for a hold that names nodes. Each site gets what its named
-// nodes have room for. Whatever part of the function's minimum they do not run goes
+// nodes have room for. Whatever part of the function's minimum, or of a stand-in, they do not run goes
 // anywhere: where instances run, then where rights lie, then by room. It yields only
 // the rights that a named node could use at once, and none that its ready instances use.
 func (c *census) dividePins(hold plan.Hold, pins map[string]int, awaitsFits bool) {
@@ -32,7 +32,8 @@ func (c *census) dividePins(hold plan.Hold, pins map[string]int, awaitsFits bool
 		running, startable, unnamed = running+s.Pins.Running, startable+max(s.Pins.Startable, s.plan.Outlook.Floor*btoi(patient)), unnamed+s.unnamed()
 	}
 	held := min(c.outlook.FleetHeld, c.fn.Minted) // rights on the move can be counted twice
-	rest := min(min(c.fn.Min, c.fn.Quota)-running, max(unnamed, held-startable))
+	standIn := c.needsStandIn()
+	rest := min(min(max(c.fn.Min, btoi(standIn)), c.fn.Quota)-running, max(unnamed, held-startable))
 	if awaitsFits {
 		rest = min(rest, unnamed)
 	}
@@ -47,7 +48,9 @@ func (c *census) dividePins(hold plan.Hold, pins map[string]int, awaitsFits bool
 	for _, tier := range []func(*counted) int{
 		(*counted).unnamed,
 		func(s *counted) int { return s.Live - s.Pins.Running },
-		func(s *counted) int { return (min(s.Limit, s.Spendable) - s.Pins.Startable) * btoi(overdue) },
+		func(s *counted) int {
+			return (min(s.Limit, s.Spendable) - s.Pins.Startable) * btoi(overdue || c.fn.Min == 0)
+		},
 		func(s *counted) int { return (s.Spendable - s.Pins.Startable) * btoi(overdue) },
 		func(s *counted) int { return s.Limit - s.Pins.Startable },
 		func(s *counted) int { return s.Room },

@@ -107,9 +107,10 @@ func (c *census) account(s *counted) quota.Account {
 		a.Needed = max(a.Needed, s.Ready+s.Elsewhere+s.Successors)
 	}
 	if c.policy.Automatic() && (s.Useful > 0 || c.imports[s.name] != nil) {
-		a.Needed = min(s.Room, max(a.Needed, s.Want, int(math.Ceil(s.load/tuning.Utilization))))
+		a.Needed = min(s.Room, max(a.Needed, s.Want-s.Reserve, int(math.Ceil(s.load/tuning.Utilization))))
+		a.Reserve = max(0, min(s.Room, s.Want)-a.Needed)
 	}
-	a.Needed += s.Departing
+	a.Needed += a.Reserve + s.Departing
 	return a
 }
 

@@ -44,7 +44,7 @@ type Instance struct {
 	held      bool   // ready, but waiting for the rest of its revision
 	workers   Workers
 	claims    []Request // direct requests that wait for a lane
-	startedAt time.Duration
+	start
 }
 
 // A Process is the host's side of an Instance.
@@ -66,8 +66,6 @@ type Process interface {
 // Occupied reports whether the instance has a request or a stream.
 func (in *Instance) Occupied() bool { return in.Busy+in.Streams.Open() > 0 }
 
-func (in *Instance) isStarting() bool { return !in.Ready && in.Retired == "" }
-
 func bySoonestEnd(a, b *Instance) int {
 	return cmp.Or(a.Streams.Open()-b.Streams.Open(), a.Busy-b.Busy)
 }
@@ -79,7 +77,7 @@ func (p *Pool) ForksLocally(source *Source) bool {
 
 // Add takes an instance that has begun to start.
 func (p *Pool) Add(in *Instance) {
-	in.startedAt = p.host.Now()
+	in.startedAt, in.trial = p.host.Now(), p.overdue > 0 && !p.isCanary(in)
 	p.all, p.lastFork = append(p.all, in), in.startedAt
 	p.starting++
 	if p.ready+p.starting == 1 {
@@ -90,12 +88,15 @@ func (p *Pool) Add(in *Instance) {
 // Admit puts an instance in service. Its start took so long, or would have with no spare, and its sample that long.
 func (p *Pool) Admit(in *Instance, start, sample time.Duration, wholeAtBirth bool) {
 	in.Ready = true
-	p.starting--
+	p.endStart(in)
 	p.ready++
 	if p.ready == 1 {
 		p.firstAt = p.host.Now()
 	}
-	p.failure, p.backoff = "", 0
+	if in.trial {
+		p.abandonOvertaken()
+	}
+	p.failure, p.backoff, p.givenUp = "", 0, 0
 	p.Sizer.Started(start, sample, wholeAtBirth)
 	if !p.isCanary(in) {
 		p.forkedFor = in.Snapshot
@@ -137,11 +138,13 @@ func (p *Pool) Reinstate(in *Instance) {
 // Remove gives back the right and the room of an instance that has no process. failure is why it never became ready, if it did not.
 func (p *Pool) Remove(in *Instance, failure string) {
 	if in.isStarting() {
-		p.starting--
+		p.endStart(in)
 		in.Retired = cmp.Or(failure, "it failed to start")
 		switch {
-		case in.Withdrawn == allot.GaveWay:
-			in.Retired = in.Withdrawn
+		case in.abandoned:
+			if in.Retired = in.Withdrawn; in.Retired == hung {
+				p.stall()
+			}
 		case p.isCanary(in):
 			p.canaryAt = p.host.Now() + MaxBackoff
 		default:
@@ -165,13 +168,6 @@ func (p *Pool) failing() bool { return p.forkAt > 0 && p.host.Now() < p.forkAt }
 
 // Failure is why the last fork failed, until one succeeds, and whether forks are being held back for that.
 func (p *Pool) Failure() (why string, holdsBack bool) { return p.failure, p.failing() }
-
-func (p *Pool) startingFor() time.Duration {
-	if p.starting == 0 {
-		return 0
-	}
-	return p.host.Now() - p.all[slices.IndexFunc(p.all, (*Instance).isStarting)].startedAt
-}
 
 // Serves returns the snapshots that may yet be given a request here: those that the pool
 // forks from, and those of its instances, ready or starting.
@@ -258,7 +254,10 @@ func (p *Pool) retireAll(why string) {
 	for _, in := range p.all {
 		if in.Ready {
 			p.Retire(in, why)
+		} else if in.isStarting() {
+			in.Withdrawn = why
 		}
 	}
+	p.superviseStarts()
 	p.host.TendSpare()
 }

@@ -64,7 +64,7 @@ func (p *Pool) mustWait(in *Instance) bool {
 func (p *Pool) openSized() {
 	for _, in := range p.all {
 		starting := func(other *Instance) bool {
-			return other.Snapshot == in.Snapshot && other.isStarting()
+			return other.Snapshot == in.Snapshot && other.isStarting() && !other.overdue
 		}
 		if in.Ready && in.held && (!slices.ContainsFunc(p.all, starting) || p.Runs(in.Snapshot)) {
 			in.held = false
@@ -106,7 +106,7 @@ func (p *Pool) changeMix(want int) {
 	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
 	for _, in := range p.all {
 		switch {
-		case in.Retired != "":
+		case in.Retired != "" || in.overdue:
 		case isMain(in):
 			tally(&mix.Main, in)
 		case p.isCanary(in):
@@ -127,7 +127,7 @@ func (p *Pool) changeMix(want int) {
 		p.host.Load(p.source)
 		return
 	}
-	for ; change.Main > 0 && p.takeRoom(); change.Main-- {
+	for ; change.Main > 0 && p.mayFork() && p.takeRoom(); change.Main-- {
 		p.host.Fork(p.source)
 	}
 	for ; change.Canary > 0 && p.takeRoom(); change.Canary-- {

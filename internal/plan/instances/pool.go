@@ -62,6 +62,7 @@ type Pool struct {
 	Ceiling     *int // limits the instances beyond what room does; nil is no limit
 	Startable   int  // as in route.Table
 	RunsInFleet bool // some node has a ready instance
+	FleetShort  bool // the nodes together have fewer ready than are wanted
 	Stay        bool // as in pool.Mix
 
 	source   *Source
@@ -72,11 +73,16 @@ type Pool struct {
 	all             []*Instance // each holds a right
 	idle            []*Instance // those with a free lane
 	ready, starting int
+	overdue         int           // starts that are not counted on
 	blocked         int           // those with WorkersTaken
 	firstAt         time.Duration // when a pool with no instance last began one, or had it ready
 	lastFork        time.Duration
 	forkedFor       string        // the image has had an instance here, so further forks are local
 	expectedStart   time.Duration // see expectStarts
+
+	wholeAt      time.Duration // when the source last became whole
+	givenUp      int           // starts, as hung, since one succeeded
+	stalledUntil time.Duration
 
 	failure         string // of the last fork, if it failed
 	backoff, forkAt time.Duration
@@ -119,6 +125,9 @@ func (p *Pool) SetSource(newest string, source *Source) {
 	if p.source == nil {
 		p.forkedFor = ""
 		return
+	}
+	if old == nil || !old.Whole {
+		p.wholeAt = p.host.Now()
 	}
 	p.expectStarts()
 	p.Sizer.Stall, p.shares.Deadline = p.source.Stall, p.source.Deadline
@@ -205,10 +214,12 @@ func (p *Pool) lanes() int {
 // Reconcile forks or retires towards the wanted count.
 func (p *Pool) Reconcile() {
 	defer p.host.TendSpare()
+	p.superviseStarts()
 	want := p.Sizer.Want(p.host.Now(), p.State())
 	defer p.hurryStreams(want)
 	p.setAlarm()
-	p.abandonStarts()
+	p.shedStarts()
+	withTrial := p.tendOverdue(want)
 	if p.Mixed() {
 		p.reconcileMix(want)
 		return
@@ -219,25 +230,13 @@ func (p *Pool) Reconcile() {
 		p.Retire(slices.MinFunc(p.idle, bySoonestEnd), p.room.WhyEnd(p.ready))
 	}
 	switch {
-	case want <= p.ready+p.starting || p.source == nil || p.host.Closed():
+	case withTrial <= p.ready+p.starting || p.source == nil || p.host.Closed():
 	case p.host.Recall(): // which has gone on from here
 	case p.source.OnDisk:
 		p.host.Load(p.source)
 	default:
-		for p.ready+p.starting < want && len(p.all) < p.Allowed() && p.takeRoom() {
+		for p.ready+p.starting < withTrial && len(p.all) < p.Allowed() && p.mayFork() && p.takeRoom() {
 			p.host.Fork(p.source)
-		}
-	}
-}
-
-// abandonStarts gives up the newest starts, as far as their room has gone to another function.
-func (p *Pool) abandonStarts() {
-	beyond := p.ready + p.starting - p.room.Limit(p.ready+p.starting)
-	for i := len(p.all) - 1; i >= 0 && beyond > 0; i-- {
-		if in := p.all[i]; in.isStarting() {
-			beyond--
-			in.Withdrawn = allot.GaveWay
-			in.Process.Abandon()
 		}
 	}
 }
@@ -247,7 +246,7 @@ func (p *Pool) takeRoom() bool { return p.host.ChangeRoom(&p.room, p.room.Plus(1
 // WantsSpare reports whether the pool's next clone is worth restoring ahead.
 func (p *Pool) WantsSpare() bool {
 	s := p.source
-	return s != nil && s.CostlyForks && s.Whole && !s.Cold && p.Sizer.Automatic && p.canary == nil && !p.host.Closed() &&
+	return s != nil && s.CostlyForks && s.Whole && !s.Cold && p.Sizer.Automatic && p.canary == nil && p.overdue == 0 && !p.host.Closed() &&
 		pool.KeepsSpare(p.ready, p.starting, p.RunsInFleet, p.host.Now()-p.lastFork) && len(p.all) < p.Allowed()
 }
 

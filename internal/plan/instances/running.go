@@ -84,6 +84,7 @@ func (p *Pool) Describe() plan.Local {
 		Rights: p.Purse.Held(), Leaving: p.Purse.Held() - p.Purse.Usable(), Limit: state.Allowed, Capacity: sizer.Capacity(state),
 		Speed: sizer.Speed(), Service: sizer.Service(), StartTime: sizer.StartTime(), Usage: sizer.Usage(),
 	}
+	local.Overdue, local.Stalled = p.doubtfulStarts(), p.overdue > 0 || p.host.Now() < p.stalledUntil
 	held, _ := p.olderThan(sizer.HeldAfter())
 	local.Lingering, _ = p.olderThan(tuning.SlowEnd)
 	fill := 0.0

@@ -13,6 +13,9 @@ const (
 // ExpectStarts replaces what has been measured, when instances begin to start in another way. 0 is unknown.
 func (s *Sizer) ExpectStarts(took time.Duration) { s.start = took }
 
+// UsualStart is the recent time of the starts that have ended, or 0 if that is not known.
+func (s *Sizer) UsualStart() time.Duration { return s.start }
+
 // StartTime is the recent time from deciding on a local start to its being ready.
 // One that is still under way counts as soon as it has taken longer.
 func (s *Sizer) StartTime() time.Duration { return max(s.start, s.waited) }

@@ -9,15 +9,16 @@ import (
 
 // An Account is the rights of a node, or of a whole site.
 type Account struct {
-	Name   string
-	Held   int
-	Used   int // by instances
-	First  int // to be met before any account's Needed
-	Needed int // for the demand that is forecast
-	Useful int // room on nodes that have the image, or soon will
-	Room   int
-	Most   int // that it may have, even of those in use; 0 for no limit
-	Share  int // of a site: see SiteShare. Spare rights go beyond it only if no other has room for them
+	Name    string
+	Held    int
+	Used    int // by instances
+	First   int // to be met before any account's Needed
+	Needed  int // for the demand that is forecast
+	Reserve int // of Needed, for idle instances, which come after every account's demand
+	Useful  int // room on nodes that have the image, or soon will
+	Room    int
+	Most    int // that it may have, even of those in use; 0 for no limit
+	Share   int // of a site: see SiteShare. Spare rights go beyond it only if no other has room for them
 }
 
 // spendable is the rights that the account should have in hand for local forks.
@@ -106,10 +107,12 @@ func goalsFor(total int, accounts []Account) []int {
 	tiers := []func(Account) (limit int, weight float64){
 		func(a Account) (int, float64) { return min(a.Used, a.Held), float64(a.Room) },
 		func(a Account) (int, float64) { return a.First, float64(a.First) },
+		func(a Account) (int, float64) { return a.Needed - a.Reserve, float64(a.Needed - a.Reserve) },
 		func(a Account) (int, float64) { return a.Needed, float64(a.Needed) },
 		func(a Account) (int, float64) { return a.spendable(), float64(a.spendable()) },
 		func(a Account) (int, float64) { return min(a.Share, a.Room), float64(a.Room) },
-		func(a Account) (int, float64) { return total, float64(a.Room) },
+		func(a Account) (int, float64) { return total * min(a.Room, 1), float64(a.Room) },
+		func(a Account) (int, float64) { return a.Held, float64(a.Held) }, // what no account has room for stays
 	}
 	goals := make([]int, len(accounts))
 	claims := make([]share.Claim, len(accounts))

@@ -18,10 +18,12 @@ import (
 
 // claimState is what a planner remembers of a function's claim.
 type claimState struct {
-	foresight  demand.Foresight
-	level      demand.Level
-	noInflowAt time.Duration
-	need, want demand.Steady
+	foresight    demand.Foresight
+	level        demand.Level
+	noInflowAt   time.Duration
+	need, want   demand.Steady
+	presentLevel demand.Level
+	present      demand.Steady
 
 	slowUntil    time.Duration // see endsSlowly
 	crampedUntil time.Duration // a node's refusal may be for want of memory
@@ -65,7 +67,7 @@ func (p *step) divideRoom(all []*survey) {
 	}
 	for _, s := range surveys {
 		for _, n := range s.members {
-			if live[n.index] > n.Live {
+			if live[n.index] > n.Live && !n.Stalled {
 				n.room = max(n.room, n.withinCeiling(live[n.index]+free[n.index].Room))
 			}
 		}
@@ -98,10 +100,11 @@ func (p *step) allot(surveys []*survey, free []allot.Free) {
 	against := rivalsByPriority(surveys)
 	for _, s := range surveys {
 		s.makeClaim(against[s.fn.Priority])
-		if s.claim.Want > 0 || s.live() > 0 {
+		if s.claim.Want > 0 || s.live() > 0 || len(s.pins) > 0 {
 			claims = append(claims, &s.claim)
 		}
 	}
+	linkCallees(surveys)
 	site := allot.Divide(slices.Clone(free), claims)
 	awaited := make([]bool, len(free)) // some function has yet to start what it is allotted there
 	for _, s := range surveys {
@@ -133,10 +136,10 @@ func rivalsByPriority(surveys []*survey) map[int]rivals {
 func (s *survey) makeClaim(r rivals) {
 	o := s.plan.Outlook
 	s.claim = allot.Claim{
-		Priority: s.fn.Priority, Min: s.plan.Min, Held: o.Floor, Places: make([]allot.Place, len(s.Nodes)),
+		Priority: s.fn.Priority, Min: max(s.plan.Min, s.plan.Due), Held: o.Floor, Places: make([]allot.Place, len(s.Nodes)),
 		// The lead gives a function that runs nowhere a floor in a single site, so that no two sites take a last instance for it.
 		RunsNowhere: o.FleetReady == 0 && o.Floor > 0, RunsElsewhere: o.Lasting > 1,
-		Slow: s.Now < s.claims.slowUntil,
+		Slow: s.Now < s.claims.slowUntil, Cornered: s.plan.Cornered,
 	}
 	c, minimum := &s.claim, s.divideMinimum()
 	for i, n := range s.members {
@@ -166,18 +169,20 @@ func (s *survey) makeClaim(r rivals) {
 		want /= tuning.Utilization
 	}
 	if need == 0 && s.want == 0 { // an idle function's last order stands for long
-		s.claims.need, s.claims.want = demand.Steady{}, demand.Steady{}
+		s.claims.present, s.claims.need, s.claims.want = demand.Steady{}, demand.Steady{}, demand.Steady{}
 	}
 	// Room is given back no sooner than it is worth another's starting in it, and ending again.
 	patience := max(r.start+r.end, tuning.ClaimPatience)
 	rights := s.total(func(n *surveyed) int { return n.Rights - n.Leaving })
 	c.Min = min(c.Min, rights)
 	demanded := s.claims.need.Update(s.Now, need, patience) + s.total(func(n *surveyed) int { return n.Ending })
+	c.Demand = min(demanded, max(1, s.claims.present.Update(s.Now, s.presentNeed(), patience)))
 	c.Urgent, c.Need = min(s.want, demanded), min(max(o.Floor, s.plan.Due, demanded), rights)
 	c.Want = min(max(c.Need, s.claims.want.Update(s.Now, want, patience)), rights)
 	if r.lowest >= c.Priority {
 		c.Want = c.Need
 	}
+	c.Reserve = max(0, min(s.want, rights)-c.Want) * btoi(s.reserve > 0)
 }
 
 // divideMinimum returns, for each member, the ready instances that make up the site's part of the minimum.
@@ -193,6 +198,16 @@ func (s *survey) divideMinimum() []int {
 		return share.Divide(s.fn.Min, claims)
 	}
 	return share.Divide(s.plan.Min, claims)
+}
+
+// presentNeed is the instances that the requests which come now call for. It leaves out calls that are yet to be made.
+func (s *survey) presentNeed() float64 {
+	load := s.imported
+	for _, n := range s.members {
+		load = load.Add(n.Entry)
+	}
+	rate := s.claims.presentLevel.Believed(s.Now, load, load.Once)
+	return demand.Staff(demand.Busy(rate, s.service, tuning.MaxLookahead, s.open, s.claimed))
 }
 
 // foreseeNeed is the instances that demand will call for by the time that another function's have ended, and its own have started.
@@ -218,9 +233,9 @@ func (s *survey) foreseeNeed(endTime time.Duration) float64 {
 	case !s.policy.Automatic() || servedElsewhere:
 		return 0
 	case s.coresFull:
-		return s.need
+		return s.need - s.reserve
 	}
-	return min(max(demand.Staff(busy), s.need-chance), float64(s.fn.Quota))
+	return min(max(demand.Staff(busy), s.need-s.reserve-chance), float64(s.fn.Quota))
 }
 
 // takeAllotment takes what was free before the division too.
@@ -228,7 +243,7 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 	o, prospect := s.plan.Outlook, &s.claim
 	// The lead gives a site no more of a floor than it has room for, so that room must show first.
 	prospect.RunsNowhere = o.FleetReady == 0
-	if short := min(s.fn.Min, s.fn.Quota) - o.Lasting; short > 0 {
+	if short := min(max(s.fn.Min, s.fn.Due), s.fn.Quota) - o.Lasting; short > 0 {
 		prospect.Min = max(prospect.Min, s.total((*surveyed).lasting)+short)
 	}
 	forImages, _ := s.withSpare(float64(s.prepare))
@@ -238,9 +253,12 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 		_, most := site.Reach(prospect, asked)
 		s.furtherRoom = max(0, most-within)
 	}
+	s.vacant = false
 	for _, n := range s.members {
 		place, left := s.claim.Places[n.index], site.Free[n.index]
+		s.vacant = s.vacant || left.Fits(&place) > 0
 		n.allotment = allot.Allotment{Capped: place.Meanwhile < n.Live, MayTake: reach[n.index] > 0 && n.vacant == 0}
+		n.allotment.Outranked = n.allotment.Capped && place.Outranked
 		// A node keeps room for whoever is allotted it, but not memory.
 		lacksMemory := left.Fits(&place) < min(left.Room, place.Most-place.Allotted)
 		if lacksMemory && awaited[n.index] && s.claim.Want > s.claim.Min && !n.allotment.Capped {

@@ -1,6 +1,9 @@
 package site
 
-import "github.com/forktree/forktree/internal/plan/demand"
+import (
+	"github.com/forktree/forktree/internal/plan/allot"
+	"github.com/forktree/forktree/internal/plan/demand"
+)
 
 // Calls come only once their caller has instances to make them. A function that went by its own traffic
 // would start after its caller had, and each level of a chain would add a start's time.
@@ -55,4 +58,25 @@ func (s *survey) unmadeCalls(callee string) demand.Trend {
 		return demand.Trend{}
 	}
 	return fanOut.Unmade(offered, made)
+}
+
+// linkCallees tells each claim those of the other functions that its own can reach.
+func linkCallees(surveys []*survey) {
+	byName := make(map[string]*survey, len(surveys))
+	for _, s := range surveys {
+		byName[s.fn.Name] = s
+	}
+	for _, s := range surveys {
+		if len(s.fn.Calls) == 0 {
+			continue
+		}
+		s.claim.Callees = map[*allot.Claim]bool{}
+		for queue := []*survey{s}; len(queue) > 0; queue = queue[1:] {
+			for _, name := range queue[0].fn.Calls {
+				if callee := byName[name]; callee != nil && callee != s && !s.claim.Callees[&callee.claim] {
+					s.claim.Callees[&callee.claim], queue = true, append(queue, callee)
+				}
+			}
+		}
+	}
 }

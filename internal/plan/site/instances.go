@@ -31,7 +31,8 @@ func (s *survey) size() {
 			s.own *= s.entry.Once / (s.entry.Once + s.imported.Once)
 		}
 	}
-	need := demand.Staff(max(busy, s.own+s.plan.Overflow) + s.plan.Reserve)
+	busy = max(busy, s.own+s.plan.Overflow)
+	need := demand.Staff(busy + s.plan.Reserve)
 	if s.plan.Most > 0 {
 		need = min(need, float64(s.plan.Most))
 	}
@@ -41,6 +42,9 @@ func (s *survey) size() {
 		need = max(need, float64(s.total((*surveyed).lasting)))
 	}
 	s.need = min(need, float64(room))
+	if s.plan.Reserve > 0 {
+		s.reserve = max(0, s.need-demand.Staff(busy))
+	}
 	s.sized, s.want = true, s.steady.Update(s.Now, s.need, s.startTime)
 	if s.Now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
@@ -54,6 +58,11 @@ func (s *survey) size() {
 			s.prepare = max(s.prepare, min(s.want, rights))
 		}
 	}
+}
+
+// reserved is the part of want that is for a lost site's buyers.
+func (s *survey) reserved() int {
+	return max(0, s.want-int(math.Ceil(s.need-s.reserve))) * btoi(s.reserve > 0)
 }
 
 // startsSlowly says that an instance is worth more where it is than an even spread is.

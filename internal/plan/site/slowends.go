@@ -71,6 +71,6 @@ func (s *survey) confined() bool {
 func (n *surveyed) confine() {
 	if a := n.allotment; n.confinedTo > 0 {
 		room := min(a.Room, n.confinedTo)
-		n.allotment = allot.Allotment{Room: room, Capped: true, Extra: a.Limit(n.confinedTo) - room, MayTake: a.MayTake}
+		n.allotment = allot.Allotment{Room: room, Capped: true, Extra: a.Limit(n.confinedTo) - room, MayTake: a.MayTake, Outranked: a.Outranked}
 	}
 }

@@ -88,6 +88,8 @@ type survey struct {
 
 	claim       allot.Claim
 	need        float64 // want, before it is steadied
+	reserve     float64 // of need, for a lost site's buyers
+	vacant      bool    // as in plan.SiteSummary
 	unbounded   int     // want, were it not for other functions
 	furtherRoom int     // that it could take from them, beyond its members' room
 }
@@ -172,7 +174,12 @@ func (p *step) survey(fn *plan.Function) *survey {
 		if n.room = state.roomFor(now, r); r.Ceiling != nil {
 			n.room = min(n.room, *r.Ceiling)
 		}
-		n.vacant = n.room
+		if r.Stalled {
+			n.room = min(n.room, r.Live-r.Overdue)
+			n.NodeReport = new(*r)
+			n.Limit = min(n.Limit, n.room)
+		}
+		n.vacant, s.vacant = n.room, s.vacant || n.room > r.Live
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
 		service.Add(r.Ready, r.Service)
 		s.claimed, s.open = s.claimed+r.Claimed, s.open+r.Open
@@ -268,7 +275,7 @@ func (n *surveyed) lone() bool { return n.replacing() && n.Ready == 1 }
 func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
 		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Awaited: s.awaited, Own: s.own, Claimed: s.claimed,
-		Want: s.want, Lookahead: s.lookahead,
+		Want: s.want, Reserve: s.reserved(), Vacant: s.vacant, Lookahead: s.lookahead,
 		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
@@ -285,7 +292,7 @@ func (s *survey) summary() plan.SiteSummary {
 		}
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
-		sum.Leaving += n.Leaving
+		sum.Leaving, sum.Overdue = sum.Leaving+n.Leaving, sum.Overdue+n.Overdue
 		sum.CoveredNow += s.counted(n) * btoi(n.fast())
 		sum.Contested += max(0, n.room-max(n.vacant, n.allotment.Room))
 		sum.Starting += n.starting()
@@ -294,7 +301,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Outgoing += min(ready, n.Outgoing)
 		sum.Replacing, sum.Lone = sum.Replacing+btoi(n.replacing()), sum.Lone+btoi(n.lone())
-		sum.Checking = sum.Checking || n.Checking
+		sum.Checking = sum.Checking || n.Checking || n.Stalled
 		if sum.Refusal == "" && n.Refusal != "" {
 			sum.Refusal = n.Name + ": " + n.Refusal
 		}
@@ -333,7 +340,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Arriving = s.best(tuning.Few, arriving, idlest)
 	}
 	takesRights := func(n *surveyed) bool {
-		return n.Ceiling == nil || *n.Ceiling > n.Rights || *n.Ceiling > 0 && !n.Checking
+		return !n.Stalled && (n.Ceiling == nil || *n.Ceiling > n.Rights || *n.Ceiling > 0 && !n.Checking)
 	}
 	sum.Short = s.best(2*tuning.Few, takesRights, func(n *surveyed) int {
 		if n.expected() && !s.slowerThanFleet(n, tuning.BriskWithin) {

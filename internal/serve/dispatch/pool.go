@@ -167,6 +167,13 @@ func (p *Pool) SetStay(stay bool) {
 	p.rules.Stay = stay
 }
 
+// SetFleetShort says whether the nodes together have fewer ready instances than are wanted. It takes effect with the next SetTarget.
+func (p *Pool) SetFleetShort(short bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rules.FleetShort = short
+}
+
 // SetKeep says how many ready instances must stay, whatever the target. It takes
 // effect with the next SetTarget or SetSource.
 func (p *Pool) SetKeep(instances int) {

@@ -1,0 +1,17 @@
+# N2: one hung start stood for the whole `min`
+
+**Found by** a model testing the planners from outside.
+
+**How it showed.** A database left one connection unanswered. The only replica hung on it, and for two minutes every buyer got 429
+beside idle nodes.
+
+**Cause.** The pool, the site and the lead all counted a starting instance as capacity, however late it was.
+
+**Fix.** [An overdue start](../decisions/overdue-starts.md) stops counting. Its node makes one trial beside it, and the planners
+turn to other nodes.
+
+**Tests.** `TestFunctionComesBackThoughItsStartsHang`, `TestOverdueStartsGetOneTrialAndEndWhenItOvertakesThem` and
+`TestStartThatIsOnlySlowGetsItsTimeAtAFullQuota`.
+
+**Cost.** With no right or room to spare, a start that has merely become five times slower is begun again, and takes up to three
+times as long in all.

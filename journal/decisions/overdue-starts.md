@@ -1,0 +1,21 @@
+# Overdue starts
+
+A start that hung counted as capacity until `warmup_timeout`, two minutes by default, and its function was down meanwhile
+([N2](../bugs/bug-n2-a-hung-start-stood-for-the-min.md)). From outside, a hung start looks like a slow one.
+
+| Option | Why not |
+|---|---|
+| End every start after a few usual times | On crowded cores all starts are late together, and all their work would be lost. |
+| Start another for each late one | That doubles the load which made them late, and fills the room while a database is down. |
+| Try again only on the same node | It does not help if that node alone cannot reach the database. |
+
+These were judged by reasoning, and not built. What was chosen:
+
+- A start is overdue after five usual times, and 10 s at least. It goes on, but counts for nothing.
+- Its node makes one trial at a time beside it. A trial that succeeds shows that the earlier starts are hung, and ends them.
+- The site gives that node no room beyond its other instances. Floors, images and rights already follow room, so they move.
+- With no place for a trial, the newest overdue start is given up. Each such end doubles the patience, so a slow start gets its time.
+  The node then waits 2 s, in which its right can go to another.
+
+In the simulator, a function with a quota of 1 or 8 and a `min` of 0 or 1 loses nothing from 30 s after its instances die, whether
+one start hangs or all those of one node. A canary's starts are never overdue, since they hold back only the canary.
