@@ -25,7 +25,8 @@ func statusCommand() *cobra.Command {
 how soon, if it needed its whole quota now. It also says what is left if all functions rise
 together, or if a site is lost. The command fails if a node, etcd or one of
 its voters does not answer, if a node is behind or still serves a replaced revision, or if a
-function cannot start, or cannot have its min or its open windows.`,
+function cannot start, or cannot have its min or its open windows. It also fails once a
+scale request, every_site or a function's requests have gone short for about 25 s.`,
 		Example: `  forktree status
   forktree status --json | jq -r '.unreachable[].node'`,
 		Args: cobra.NoArgs,

@@ -67,11 +67,22 @@ func (dr *drainer) reached(p rules.Phase) bool { return rules.Phase(dr.phase.Loa
 
 // Drain returns once the node is empty. The drain goes on if ctx ends first.
 func (dr *drainer) Drain(ctx context.Context, cmd catalog.Command) error {
-	if len(dr.recipients(ctx)) == 0 {
+	successors := dr.recipients(ctx)
+	if len(successors) == 0 {
 		return errAlone
 	}
 	var d *drain
-	if err := dr.obey(ctx, cmd, func() error { d = dr.begin(); return nil }); err != nil {
+	err := dr.obey(ctx, cmd, func() error {
+		// After any other error the node may be listed as draining, so it drains. It ends no instance while it is alone.
+		for errors.Is(dr.catalog.BeginDraining(ctx, successors), catalog.ErrAllDrain) {
+			if successors = dr.recipients(ctx); len(successors) == 0 {
+				return errAlone
+			}
+		}
+		d = dr.begin()
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	select {
@@ -162,6 +173,9 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 		await("other nodes to get its images", rules.ImagePatience, func() bool { return !dr.loop.expecting() })
 		relieved, patience := dr.loop.watchRelief()
 		await("its instances' successors to be ready", patience, relieved)
+		d.waitingFor.Store(new("another node to be in service"))
+		for !dr.stopping.Load() && len(dr.recipients(ctx)) == 0 && pause(rules.PlanningRound) {
+		}
 		dr.enter(rules.Unlisted)
 		pause(rules.PlanningRound)
 	}

@@ -39,6 +39,7 @@ type loop struct {
 	functions atomic.Pointer[[]*function]
 	visited   atomic.Pointer[[]*function] // at the last observation
 	running   atomic.Pointer[[]*function] // those, and all others that have instances
+	unmet     sync.Map                    // each deployed function's plan.Unmet, by name
 	roles     atomic.Pointer[roles]
 	cuts      atomic.Pointer[cuts]
 	observed  chan struct{} // wakes measureCores
@@ -205,9 +206,11 @@ func (l *loop) publish(observed []*rules.Function) {
 		f := l.known[seen.Name()]
 		if !seen.Deployed() {
 			l.clearDeleted(f)
+			l.unmet.Delete(f.name)
 			continue
 		}
 		f.knownCeiling.Store(seen.Ceiling())
+		l.unmet.Store(f.name, seen.Unmet())
 		f.published.Store(new(seen.Readiness()))
 		l.syncCopySearch(f, f.front.Counters().Refused)
 		visited = append(visited, f)

@@ -37,6 +37,7 @@ type scaleOuts struct {
 	newest sync.Map
 	// ordered are the last requests that got their orders here, maxWatches at most.
 	ordered    []plan.Hold
+	ended      []catalog.ScaleOut // the last maxWatches, with their results
 	unrecorded unrecordedHolds
 }
 
@@ -111,11 +112,11 @@ func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	if len(s.watches) >= maxWatches {
 		return nil, fmt.Errorf("%d scale requests are open; wait for some to end", len(s.watches))
 	}
-	if recorded, ok := s.catalog.View().ScaleOuts[request.ID]; ok {
-		request = recorded
-	} else {
-		request.Sequence = s.sequenceOf(request)
+	first := s.firstUnder(request)
+	if first.Function != request.Function || first.Instances != request.Instances || !first.Names(request.Nodes) {
+		return nil, catalog.ErrIDUsed
 	}
+	request = first
 	if w := s.watching(request.ID); w != nil {
 		return w, nil
 	}
@@ -123,6 +124,26 @@ func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	s.noteOrder(request)
 	go s.record(request, nil)
 	return s.watch(request), nil
+}
+
+// firstUnder returns the request that first had this one's ID, which the catalog may not know yet, or else this one.
+func (s *scaleOuts) firstUnder(request catalog.ScaleOut) catalog.ScaleOut {
+	if recorded, ok := s.catalog.View().ScaleOuts[request.ID]; ok {
+		return recorded
+	}
+	if w := s.watching(request.ID); w != nil {
+		return w.request
+	}
+	if at := slices.IndexFunc(s.ended, func(ended catalog.ScaleOut) bool { return ended.ID == request.ID }); at >= 0 {
+		return s.ended[at]
+	}
+	if hold, heard := s.agent.HoldWithID(request.ID); heard { // another node took it
+		request.Function, request.Instances, request.Nodes = hold.Function, hold.Instances, hold.Nodes
+		request.Order, request.Sequence = hold.Order, hold.Sequence
+		return request
+	}
+	request.Sequence = s.sequenceOf(request)
+	return request
 }
 
 func (s *scaleOuts) holdOf(request catalog.ScaleOut) plan.Hold {
@@ -234,6 +255,9 @@ func (s *scaleOuts) fail(function, reason string) {
 func (s *scaleOuts) end(w *watch, result catalog.ScaleResult) {
 	w.result = result
 	close(w.ended)
+	ended := w.request
+	ended.Result = &result
+	s.ended = append(s.ended[max(0, len(s.ended)+1-maxWatches):], ended)
 	go s.record(w.request, &w.result)
 }
 

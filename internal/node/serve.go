@@ -134,12 +134,14 @@ func (n *node) State(function string) api.NodeState {
 		heard := f.heard.Load() // first, so that the pool is no older
 		status, counters := f.pool.Status(), f.front.Counters()
 		hold := cmp.Or(f.hold.Load(), &plan.Hold{})
+		stored, _ := n.loop.unmet.Load(f.name)
+		unmet, _ := stored.(plan.Unmet)
 		state.Functions[f.name] = api.FunctionState{
 			Rights: status.Rights, RightsLeaving: status.Leaving, Queued: status.Queued, Executed: status.Executed,
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
 			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure, Held: hold.Instances, HoldOrder: hold.Order,
-			Readiness: f.readiness(), Heard: heard, Serves: f.mayServe(),
+			Readiness: f.readiness(), Unmet: unmet, Heard: heard, Serves: f.mayServe(),
 		}
 	}
 	return state

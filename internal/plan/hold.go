@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 )
@@ -81,4 +83,12 @@ type Pins struct {
 	// Beyond are ready on named nodes above their shares, and Occupied is the named nodes
 	// that have any. Both count only lasting instances of nodes that have heard of the hold.
 	Beyond, Occupied int `cbor:",omitempty"`
+}
+
+// Placement is the same for two holds if the same instances count for both. It is 0 if no node is named.
+func (h Hold) Placement() uint32 {
+	if len(h.Nodes) == 0 {
+		return 0
+	}
+	return crc32.ChecksumIEEE(fmt.Append(nil, h.Instances, h.Nodes)) | 1
 }

@@ -23,3 +23,14 @@ func TestHoldIsDealtOverItsNodesInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestThatNamesNodesIsNotMetByALaterRequestsCount(t *testing.T) {
+	named := Hold{Order: 1, Instances: 1, Nodes: []string{"dead"}}
+	for _, later := range []Hold{{Instances: 3}, {Instances: 1, Nodes: []string{"other"}}, named} {
+		w := Watch{Hold: named, Quota: 8, Deadline: 1 << 40}
+		end, ended := w.Check(1, Outlook{HoldOrder: 2, Placement: later.Placement(), FleetReady: later.Instances, FleetHeld: 8, FleetRoom: 8})
+		if !ended || (end.Failure == "") != (later.Order == named.Order) {
+			t.Errorf("on the counts for %+v it has ended is %v, as %+v", later, ended, end)
+		}
+	}
+}

@@ -190,8 +190,9 @@ type Cache struct {
 
 // An Outlook is the lead's view of a function, passed down to every node.
 type Outlook struct {
-	Floor      int   // this site's part of the hold or the minimum
-	HoldOrder  int64 // of the hold that the lead was working to
+	Floor      int    // this site's part of the hold or the minimum
+	HoldOrder  int64  // of the hold that the lead was working to
+	Placement  uint32 `cbor:",omitempty"` // of that hold, by which FleetReady is counted
 	FleetReady int
 	// Unconfirmed are those of FleetReady whose nodes have not reported since
 	// they heard of that hold. They may have died before it was asked for.
@@ -207,6 +208,10 @@ type Outlook struct {
 	Overdue int `cbor:",omitempty"`
 	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.
 	FleetWanted int `cbor:",omitempty"`
+	// Busy is the whole instances that the requests would keep busy, as far as cores allow, and 1 at least if there are any.
+	Busy int `cbor:",omitempty"`
+	// Bare are the sites with no image, and none on its way, of a function that asks for one in each.
+	Bare int `cbor:",omitempty"`
 	// Awaiting says that other rights went out of reach so lately that they may
 	// well come back, or that a node which is Checking may yet add to FleetRoom.
 	Awaiting bool `cbor:",omitempty"`
@@ -298,10 +303,13 @@ type SiteSummary struct {
 	// Of Ready, those that rights and room allow, and those that are kept for the floor.
 	Lasting, Kept int `cbor:",omitempty"`
 	// Starting are the instances that nodes have been asked for or have begun, and that are not ready.
-	Starting int `cbor:",omitempty"`
-	Overdue  int `cbor:",omitempty"` // as in Local
+	Starting int     `cbor:",omitempty"`
+	Overdue  int     `cbor:",omitempty"` // as in Local
+	Busy     float64 `cbor:",omitempty"` // as in Outlook, for its own clients
 	// Reserve is the part of Want that is for a lost site's buyers.
 	Reserve int `cbor:",omitempty"`
+	// Hosts says that one of its nodes is in service, and fit to run a function that asks for an image in every site.
+	Hosts bool `cbor:",omitempty"`
 	// Vacant says that it has room which no function is allotted.
 	Vacant bool `cbor:",omitempty"`
 	// Departing are the rights in use on nodes that drain, which cannot serve their instances' successors.

@@ -33,6 +33,9 @@ func StillStarting(instances int) string {
 // Check takes the node's latest outlook. It must be called at the deadline too.
 func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	wanted := w.Hold.Instances
+	if len(w.Hold.Nodes) > 0 && o.Placement != w.Hold.Placement() { // these were counted on other nodes
+		o.FleetReady, o.Unconfirmed, o.Outgoing, o.Uneven, o.Starting = 0, 0, 0, 0, 0
+	}
 	if o.HoldOrder >= w.Hold.Order {
 		w.outlook = o
 		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) && !o.NoSpare || o.Overdue > 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/readiness"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
@@ -57,6 +58,7 @@ type FunctionState struct {
 	Ceiling        *int   // the most instances that memory and fitness allow; nil if no limit is known
 	LastFailure    string // of the last fork, if it failed
 	Readiness      readiness.Node
+	Unmet          plan.Unmet
 	// Heard is the catalog.Function.Written of the record that the node goes by, and
 	// Serves the snapshots that may yet be given a request.
 	Heard  int64

@@ -96,29 +96,32 @@ func (c census) claimsAt(at time.Time) *claims {
 	return c.claims[at]
 }
 
-// A yield is the room that instances of lower priorities would give up.
+// A yield is the room that other functions would give up for a minimum.
 type yield struct {
 	byNode map[string]int
 	total  int
 }
 
 type yieldKey struct {
-	priority int
+	function string
 	at       time.Time
 }
 
-// yieldedTo leaves each function its minimum, and one instance at least.
+// yieldedTo leaves each function its minimum, and one instance at least. All but lower priorities keep their holds too.
 func (c census) yieldedTo(fn catalog.Function, at time.Time) yield {
-	key := yieldKey{c.priority(fn), at}
+	key := yieldKey{fn.Spec.Name, at}
 	if y, known := c.yields[key]; known {
 		return y
 	}
 	y, kept := yield{byNode: map[string]int{}}, map[string]int{}
 	for _, node := range c.status.Nodes {
 		for _, instance := range node.Instances {
-			other := c.view.Functions[instance.Function]
-			if c.priority(other) >= key.priority || kept[instance.Function] < max(1, minimum(other, at)) {
-				kept[instance.Function]++
+			name := instance.Function
+			if _, known := kept[name]; !known {
+				kept[name] = c.keptFrom(fn, c.view.Functions[name], at)
+			}
+			if kept[name] > 0 {
+				kept[name]--
 				continue
 			}
 			y.byNode[node.Name]++
@@ -127,4 +130,17 @@ func (c census) yieldedTo(fn catalog.Function, at time.Time) yield {
 	}
 	c.yields[key] = y
 	return y
+}
+
+// keptFrom is the instances that another function would not give up for fn's minimum.
+func (c census) keptFrom(fn, other catalog.Function, at time.Time) int {
+	name, least := other.Spec.Name, max(1, minimum(other, at))
+	if c.priority(other) < c.priority(fn) {
+		return least
+	}
+	held, known := c.held(name)
+	if name == fn.Spec.Name || !known && !at.After(c.now) {
+		return c.live[name]
+	}
+	return max(least, held)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/publish"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 // instances are gone, so the ledger shows when they all are.
 func (s *Server) DeleteFunction(ctx context.Context, request *apiv1.DeleteFunctionRequest) (*apiv1.DeleteFunctionResponse, error) {
 	name := request.Function
+	patience := burnPatience + publish.StopPatience(s.config.Catalog.View().Functions[name])
 	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
 		return s.config.Catalog.Delete(ctx, cmd, name)
 	})
@@ -29,7 +31,7 @@ func (s *Server) DeleteFunction(ctx context.Context, request *apiv1.DeleteFuncti
 	} else if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, burnPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	response := &apiv1.DeleteFunctionResponse{Function: name, Unreachable: s.spread(ctx)}
 	for ; ctx.Err() == nil; time.Sleep(ledgerPeriod) {
@@ -46,5 +48,6 @@ func (s *Server) DeleteFunction(ctx context.Context, request *apiv1.DeleteFuncti
 			return response, nil
 		}
 	}
-	return nil, errorf(connect.CodeFailedPrecondition, "%s is deleted, but not all nodes have said that its instances are gone; run the command again to wait longer", name)
+	return nil, errorf(connect.CodeFailedPrecondition, "%s is deleted, but not all nodes have said that its instances are gone; "+
+		"open streams keep one for their stream_grace, so run the command again to wait longer", name)
 }

@@ -55,6 +55,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 			Rights: int32(f.Rights), RightsLeaving: int32(f.RightsLeaving), Queued: int32(f.Queued),
 			Offered: f.Offered, Answered: f.Answered, Refused: f.Refused, Failed: f.Failed,
 			Spilled: f.Spilled, Executed: f.Executed, RequestSeconds: f.RequestSeconds,
+			Unmet: f.Unmet.Text, UnmetInstances: int32(f.Unmet.Instances),
 			LastFailure: f.LastFailure, Held: int32(f.Held), HoldOrder: f.HoldOrder, Readiness: describeReadiness(f.Readiness),
 			Heard: f.Heard,
 		}

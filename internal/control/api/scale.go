@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -57,7 +56,9 @@ func (s *Server) Scale(ctx context.Context, request *apiv1.ScaleRequest) (*apiv1
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiv1.ScaleTime(request)+apiv1.ScaleGrace/2)
 		defer cancel()
 		result, err := s.config.Backend.Scale(ctx, scaleOut)
-		if err != nil {
+		if errors.Is(err, catalog.ErrIDUsed) {
+			return nil, connect.NewError(connect.CodeAlreadyExists, err)
+		} else if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err) // so the client asks again
 		}
 		scaleOut.Result = &result
@@ -80,7 +81,7 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 			return catalog.ScaleOut{}, errorf(connect.CodeAlreadyExists,
 				"the id %s was used to scale %s to %d; choose another", request.Id, recorded.Function, recorded.Instances)
 		}
-		if !slices.Equal(slices.Sorted(slices.Values(recorded.Nodes)), slices.Sorted(slices.Values(request.Nodes))) {
+		if !recorded.Names(request.Nodes) {
 			return catalog.ScaleOut{}, errorf(connect.CodeAlreadyExists, "the id %s was used with other nodes; choose another", request.Id)
 		}
 		return recorded, nil

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,11 +61,8 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 				add(true, "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
 			}
 		}
-		ready, wanted := c.ready[name], minimum(fn, c.now)
-		if most, why := c.capacity(fn, c.now); ready < wanted && most < wanted {
-			add(false, "%s's %s cannot be met: it asks for %d instances, and %s", name, describeMinimum(fn, c.now), wanted, why)
-		} else if failure := c.failure(name); ready < max(wanted, min(most, c.awaited(name))) && failure != "" {
-			add(false, "%s has %d instances ready, and fails to start more on %s", name, ready, failure)
+		if text := c.shortOfInstances(fn); text != "" {
+			add(false, "%s", text)
 		}
 		for _, w := range fn.Windows {
 			if phase := w.Phase(c.now); phase == calendar.Open || phase == calendar.Over {
@@ -76,6 +74,35 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 		}
 	}
 	return list
+}
+
+// shortOfInstances words the function's strongest unmet claim with its cause, or returns "".
+func (c census) shortOfInstances(fn catalog.Function) string {
+	name := fn.Spec.Name
+	ready, wanted, awaited, unmet := c.ready[name], minimum(fn, c.now), c.awaited(name), c.unmet(name)
+	if ready >= max(wanted, awaited) && unmet == nil {
+		return ""
+	}
+	most, why := c.capacity(fn, c.now)
+	switch failure := c.failure(name); {
+	case ready < wanted && most < wanted:
+		return fmt.Sprintf("%s's %s cannot be met: it asks for %d instances, and %s", name, describeMinimum(fn, c.now), wanted, why)
+	case ready < max(wanted, min(most, awaited)) && failure != "":
+		return fmt.Sprintf("%s has %d instances ready, and fails to start more on %s", name, ready, failure)
+	case unmet == nil:
+		return ""
+	case most < int(unmet.UnmetInstances):
+	case unmet.UnmetInstances > 0 && !slices.ContainsFunc(c.status.Nodes, c.hasRoom):
+		why = "other functions, or instances that wait for their streams, fill the room; see `forktree explain`, or add nodes"
+	default:
+		why = cmp.Or(failure, "`forktree events` shows what the nodes refuse")
+	}
+	return fmt.Sprintf("%s %s: %s", name, unmet.Unmet, why)
+}
+
+func (c census) hasRoom(node *apiv1.NodeStatusResponse) bool {
+	member, _ := c.view.Member(node.Name)
+	return !node.Draining && len(node.Instances) < member.Room
 }
 
 func minimum(fn catalog.Function, at time.Time) int {
@@ -133,18 +160,33 @@ func (c census) capacity(fn catalog.Function, at time.Time) (most int, why strin
 }
 
 // awaited returns how many instances a scale request holds, or one if only requests wait.
-func (c census) awaited(function string) (n int) {
+func (c census) awaited(function string) int {
+	held, _ := c.held(function)
+	if slices.ContainsFunc(c.status.Nodes, func(node *apiv1.NodeStatusResponse) bool { return node.Functions[function].GetQueued() > 0 }) {
+		return max(held, 1)
+	}
+	return held
+}
+
+// held returns the total of the function's last scale request, which is known if the nodes were asked about it.
+func (c census) held(function string) (instances int, known bool) {
 	var newest *apiv1.FunctionState
 	for _, node := range c.status.Nodes {
-		state := node.Functions[function]
-		if state.GetQueued() > 0 {
-			n = 1
-		}
-		if state.GetHoldOrder() > newest.GetHoldOrder() {
+		if state := node.Functions[function]; newest == nil || state.GetHoldOrder() > newest.HoldOrder {
 			newest = state
 		}
 	}
-	return max(n, int(newest.GetHeld()))
+	return int(newest.GetHeld()), newest != nil
+}
+
+// unmet returns the lead's state of the function, if that names a claim which has long been unmet.
+func (c census) unmet(function string) *apiv1.FunctionState {
+	for _, node := range c.status.Nodes {
+		if state := node.Functions[function]; node.LeadsPlanners && state.GetUnmet() != "" {
+			return state
+		}
+	}
+	return nil
 }
 
 func (c census) hasCopy(snapshot string) bool { return c.supplied[snapshot] }

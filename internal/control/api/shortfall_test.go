@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/calendar"
 )
 
 func TestStatusNamesAFunctionWithNoMinimumThatIsAwaitedAndCannotStart(t *testing.T) {
@@ -39,5 +40,38 @@ func TestStatusNamesAFunctionWithNoMinimumThatIsAwaitedAndCannotStart(t *testing
 		if named != c.named {
 			t.Errorf("while %s, status says %v", name, fleet.shortfalls())
 		}
+	}
+}
+
+func TestStatusNamesAClaimThatTheLeadFindsUnmet(t *testing.T) {
+	view := &catalog.View{
+		Members:   []catalog.Member{{Name: "a", Room: 4}},
+		Functions: map[string]catalog.Function{"shop": {Spec: manifest.Function{Name: "shop", Quota: 4}}},
+	}
+	for _, leads := range []bool{false, true} {
+		list := newCensus(view, &apiv1.StatusResponse{Nodes: []*apiv1.NodeStatusResponse{{
+			Name: "a", LeadsPlanners: leads, Functions: map[string]*apiv1.FunctionState{"shop": {Unmet: "is short", UnmetInstances: 1}},
+			Instances: slices.Repeat([]*apiv1.Instance{{Function: "other", Ready: true}}, 4),
+		}}}, time.Time{}, "").shortfalls()
+		if slices.ContainsFunc(list, func(s *apiv1.Shortfall) bool {
+			return !s.Future && strings.Contains(s.Text, "shop is short: other functions")
+		}) != leads {
+			t.Errorf("where that node leads is %v, status says %v", leads, list)
+		}
+	}
+}
+
+func TestWindowIsNotWarnedOfRoomThatDemandWillGiveUp(t *testing.T) {
+	now := time.Unix(0, 0)
+	window := calendar.Window{ID: "sale", Instances: 10, Start: now.Add(time.Hour), End: now.Add(2 * time.Hour)}
+	view := &catalog.View{Members: []catalog.Member{{Name: "a", Room: 12}}, Functions: map[string]catalog.Function{
+		"shop":    {Spec: manifest.Function{Name: "shop", Quota: 12}, Windows: []calendar.Window{window}},
+		"reports": {Spec: manifest.Function{Name: "reports", Quota: 12}},
+	}}
+	list := newCensus(view, &apiv1.StatusResponse{Nodes: []*apiv1.NodeStatusResponse{{
+		Name: "a", Instances: slices.Repeat([]*apiv1.Instance{{Function: "reports", Ready: true}}, 12),
+	}}}, now, "shop").shortfalls()
+	if slices.ContainsFunc(list, func(s *apiv1.Shortfall) bool { return strings.Contains(s.Text, "window") }) {
+		t.Errorf("status says %v", list)
 	}
 }

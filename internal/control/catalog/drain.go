@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -32,6 +34,25 @@ func (c *Catalog) SetDraining(ctx context.Context, draining bool) error {
 	key, record := memberKey(c.self.Name), c.self
 	record.Draining = draining
 	return c.updateOnce(ctx, []string{key}, func(*reading) ([]clientv3.Op, error) {
+		return []clientv3.Op{put(key, record)}, nil
+	})
+}
+
+// ErrAllDrain refuses a drain that would leave none of its successors in service.
+var ErrAllDrain = errors.New("the nodes that were to take its work are draining too")
+
+// BeginDraining lists this node as draining, in one transaction with the check that one of its successors is not.
+func (c *Catalog) BeginDraining(ctx context.Context, successors []string) error {
+	key, record := memberKey(c.self.Name), c.self
+	record.Draining = true
+	keys := []string{key}
+	for _, name := range successors {
+		keys = append(keys, memberKey(name))
+	}
+	return c.updateOnce(ctx, keys, func(r *reading) ([]clientv3.Op, error) {
+		if !slices.ContainsFunc(successors, func(name string) bool { return r.mayRun(name) && !r.drains(name) }) {
+			return nil, ErrAllDrain
+		}
 		return []clientv3.Op{put(key, record)}, nil
 	})
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -163,4 +164,12 @@ func (c *Catalog) GetScaleOut(ctx context.Context, id string) (ScaleOut, error) 
 		return ScaleOut{}, err
 	}
 	return r.scaleOut(id)
+}
+
+// ErrIDUsed refuses a scale request whose id was given to a different one.
+var ErrIDUsed = errors.New("the id was used for another request; choose another")
+
+// Names reports whether the request names just those nodes.
+func (s ScaleOut) Names(nodes []string) bool {
+	return slices.Equal(slices.Sorted(slices.Values(s.Nodes)), slices.Sorted(slices.Values(nodes)))
 }

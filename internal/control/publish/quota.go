@@ -19,6 +19,14 @@ import (
 // quotaPatience is the wait for nodes to give up rights above a lowered quota.
 const quotaPatience = 30 * time.Second
 
+// StopPatience is how much longer a command waits for sound nodes, whose instances may be giving their streams and their work time.
+func StopPatience(fn catalog.Function) (longest time.Duration) {
+	for _, r := range fn.Revisions() {
+		longest = max(longest, r.Spec.StreamGrace+r.Spec.Grace)
+	}
+	return min(longest, time.Minute)
+}
+
 // checkQuota refuses a lower quota that nodes which do not answer would fill by
 // themselves. Their rights cannot be taken, so none would be left to serve with.
 func (p *Publisher) checkQuota(ctx context.Context, fn manifest.Function, progress runtime.Progress) error {
@@ -79,8 +87,8 @@ func (p *Publisher) strandedRights(ctx context.Context, function string) (map[st
 // traffic ends with it, so that none reports success while a lowered quota is exceeded.
 // known is the record as the command left it, which the view may not show yet.
 func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, progress runtime.Progress) (catalog.Function, error) {
-	ctx, cancel := context.WithTimeout(ctx, quotaPatience)
-	defer cancel()
+	patience, prolonged := time.NewTimer(quotaPatience), false
+	defer patience.Stop()
 	name, before := known.Spec.Name, known.Minted
 	for known.Minted > known.Spec.Quota {
 		progress.Count(fmt.Sprintf("lowering the quota to %d", known.Spec.Quota), int64(max(before-known.Minted, 0)), int64(max(before, known.Minted)-known.Spec.Quota))
@@ -96,10 +104,17 @@ func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, prog
 		}
 		select {
 		case <-view.Stale():
+			continue
 		case <-ctx.Done():
-			return known, fmt.Errorf("nodes still hold %d rights against the new quota of %d; "+
-				"the old quota is the bound until they give them up, and `forktree status` shows any that a dead node strands", known.Minted, known.Spec.Quota)
+		case <-patience.C:
+			if stranded, err := p.strandedRights(ctx, name); !prolonged && err == nil && len(stranded) == 0 {
+				prolonged = true
+				patience.Reset(StopPatience(known))
+				continue
+			}
 		}
+		return known, fmt.Errorf("nodes still hold %d rights against the new quota of %d; the old quota is the bound until they give them up, "+
+			"which open streams put off for their stream_grace, and `forktree status` shows any that a dead node strands", known.Minted, known.Spec.Quota)
 	}
 	return known, nil
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -254,5 +256,115 @@ func TestNamedNodeIsClearedOfALowerPriorityThoughOthersHaveRoom(t *testing.T) {
 		if ready != 1 {
 			t.Errorf("seed %d: the named node has %d ready", seed, ready)
 		}
+	}
+}
+
+func TestBuyersGetAnInstanceWhileAHoldNamesADeadNode(t *testing.T) {
+	t.Parallel()
+	w := market{sites: "[1, 1, 1, 1, 1]", room: 4, seconds: 30, replicas: true, functions: []stall{{name: "shop", quota: 16, serviceMS: 5, rps: 1}}}.world(t)
+	w.Standby = policy.StandbyOff
+	w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 10 * time.Second}, {At: 11 * time.Second, Rate: 2}, {At: 30 * time.Second, Rate: 2}}
+	w.atSecond(1, func() {
+		f := w.functions[0]
+		bare := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.stores(f.published) })
+		w.scale(&scaleRequest{fn: f, instances: 1, nodes: []string{bare[0].name}}, forGood)
+		w.atSecond(5, bare[0].node.kill)
+		w.steer = func(a *scenario.Arrival) { a.Site, a.Node = bare[1].index, bare[1].index }
+	})
+	w.mustPlay(t)
+	if lost := w.report().Functions["shop"].LostPct; lost > 0 {
+		t.Errorf("%.0f%% are lost", lost)
+	}
+}
+
+func TestFullSitesGetTheImageThatEverySiteAsksFor(t *testing.T) {
+	t.Parallel()
+	w := market{sites: "[1, 1, 2, 2]", room: 2, seconds: 20, functions: []stall{
+		{name: "other", quota: 12, serviceMS: 5, rps: 1},
+		{name: "shop", quota: 4, serviceMS: 5, rps: 1},
+	}}.world(t)
+	w.Standby, w.minimums = policy.StandbyOff, map[string]int{"other": 12}
+	w.atSecond(5, func() {
+		f := w.functions[1]
+		f.record = new(*f.record)
+		f.record.EverySite = true
+		w.ledger.revision++
+		w.notifyAll()
+	})
+	w.mustPlay(t)
+	for _, s := range w.sites {
+		if !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.node.image(w.functions[1].published) != nil }) {
+			t.Errorf("%s has no image", s.name)
+		}
+	}
+}
+
+// randomMarket draws a chain of calls beside another function, with priorities, a minimum, a hold and a window, and drains a node
+// or loses a site. Whatever is still short 30 s later must be named as unmet, and nothing may be if there is room for all.
+func randomMarket(t *testing.T, seed uint64) (flaws []string) {
+	r := rand.New(rand.NewPCG(seed, 67))
+	m := market{seed: seed, sites: pick(r, "[2, 2, 2]", "[1, 2, 2]", "[2, 1, 1, 2]"), room: pick(r, 3, 6, 9), seconds: 46, replicas: r.IntN(2) == 0}
+	for _, f := range []stall{{name: "checkout", calls: pick(r, "pricing", "pricing, seats"), rps: 20}, {name: "pricing", calls: "seats"}, {name: "seats"}, {name: "browse", rps: 20}} {
+		f.priority, f.quota, f.serviceMS = pick(r, 0, 0, 5), 48, pick(r, 5, 20)
+		m.functions = append(m.functions, f)
+	}
+	w := m.world(t)
+	minimums, holds := make([]int, 4), make([]int, 4)
+	least, held, scheduled := r.IntN(4), r.IntN(4), r.IntN(4)
+	minimums[least], holds[held] = 1+r.IntN(3), 1+r.IntN(12)
+	w.minimums = map[string]int{m.functions[least].name: minimums[least]}
+	w.atSecond(1+8*r.Float64(), func() { w.scale(&scaleRequest{fn: w.functions[held], instances: holds[held]}, forGood) })
+	window := 1 + r.IntN(5)
+	minimums[scheduled] = max(minimums[scheduled], window)
+	w.atSecond(1, func() {
+		f, opens := w.functions[scheduled], time.Time{}.Add(w.now+20*time.Second)
+		f.record = new(*f.record)
+		f.record.Windows = []calendar.Window{{Instances: window, Start: opens, End: opens.Add(time.Hour)}}
+		w.ledger.revision++
+		w.notifyAll()
+	})
+	w.atSecond(4+7*r.Float64(), pick(r, w.loseSite, func() { w.machines[0].node.drain() }))
+	roomy := false
+	w.atSecond(44, func() {
+		room, claimed := 0, 0
+		var lead *node
+		for n := range w.nodes {
+			if n.phase == rules.InService {
+				room += m.room
+			}
+			if n.agent.Leads() {
+				lead = n
+			}
+		}
+		for i := range w.functions {
+			claimed += max(minimums[i], holds[i]) + len(w.sites) // the requests need one in each site at most
+		}
+		roomy = claimed <= room
+		for i, f := range w.functions {
+			ready, unmet := readyInFleet(f), lead.deployments[i].rules.Unmet().Text
+			short := ready < max(minimums[i], holds[i])
+			if ready < minimums[i] || roomy && (short || unmet != "") || short && unmet == "" {
+				flaws = append(flaws, fmt.Sprintf("%s has %d for a minimum of %d and a hold of %d, with %d claimed of %d; unmet is %q",
+					f.Name, ready, minimums[i], holds[i], claimed, room, unmet))
+			}
+		}
+	})
+	w.mustPlay(t)
+	for name, figures := range w.report().Functions {
+		if roomy && figures.LostPct > 1 {
+			flaws = append(flaws, fmt.Sprintf("%s loses %.1f%%", name, figures.LostPct))
+		}
+	}
+	return flaws
+}
+
+func TestClaimsAreMetIfThereIsRoomAndNamedIfNot(t *testing.T) {
+	for i := range *seeds / 20 {
+		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			for _, flaw := range randomMarket(t, *firstSeed+i) {
+				t.Error(flaw)
+			}
+		})
 	}
 }

@@ -293,7 +293,7 @@ func (in *instance) die(why string, r result) {
 	d := in.pool
 	in.failure = why
 	if in.Ready {
-		d.core.Retire(&in.Instance, why)
+		d.core.Retire(&in.Instance, instances.Faulty, why)
 	}
 	in.kill()
 	for _, l := range in.lanes {

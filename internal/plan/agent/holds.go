@@ -16,7 +16,10 @@ import (
 type holds struct {
 	byFunction map[string]functionHolds
 	stamp      uint64
+	heard      []plan.Hold // the last maxHeard that were Unordered
 }
+
+const maxHeard = 256
 
 // maxRivals bounds a function's rivals. Those that ask for least go first.
 const maxRivals = 8
@@ -44,6 +47,7 @@ func (h *holds) learn(now time.Duration, offered []plan.Hold) (news bool) {
 		} else {
 			known.highest = heldUntil{hold, now, now + hold.Remaining}
 		}
+		h.noteID(hold)
 		known.add(now, hold)
 		h.byFunction[hold.Function] = known
 		h.stamp += known.stamp() - before
@@ -51,6 +55,25 @@ func (h *holds) learn(now time.Duration, offered []plan.Hold) (news bool) {
 	}
 	return news
 }
+
+func (h *holds) noteID(hold plan.Hold) {
+	if hold.ID == "" || !hold.Unordered {
+		return
+	}
+	if _, heard := h.withID(hold.ID); !heard {
+		h.heard = append(h.heard[max(0, len(h.heard)+1-maxHeard):], hold)
+	}
+}
+
+func (h *holds) withID(id string) (plan.Hold, bool) {
+	if at := slices.IndexFunc(h.heard, func(hold plan.Hold) bool { return hold.ID == id }); at >= 0 {
+		return h.heard[at], true
+	}
+	return plan.Hold{}, false
+}
+
+// HoldWithID returns a recent request that was given without the catalog, even if it has been replaced since.
+func (a *Agent) HoldWithID(id string) (hold plan.Hold, heard bool) { return a.holds.withID(id) }
 
 func (f *functionHolds) add(now time.Duration, hold plan.Hold) {
 	f.replaced = f.replaced.Union(hold.Replaces)

@@ -5,7 +5,7 @@ type Allotment struct {
 	Room   int  `cbor:",omitempty"` // is kept from other functions as it falls free
 	Capped bool `cbor:",omitempty"` // instances beyond Room and Extra are to end
 	Extra  int  `cbor:",omitempty"`
-	// MayTake says that others would be made to leave it room, so that its image is worth having on a full node.
+	// MayTake says that its image is worth having on a full node, as when others would be made to leave it room.
 	MayTake bool `cbor:",omitempty"`
 	// Outranked says that a higher priority needs the room beyond the cap.
 	Outranked bool `cbor:",omitempty"`

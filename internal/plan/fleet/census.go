@@ -122,11 +122,15 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	if !c.Doubtful {
 		c.outlook.HoldOrder = hold.Order // which lets a request end on these counts
 	}
-	busy := 0.0
+	c.outlook.Placement = hold.Placement()
+	busy, served := 0.0, 0.0
 	for _, s := range c.counted {
 		c.outlook.Unconfirmed += max(s.Unconfirmed, s.Ready*btoi(s.HoldOrder < hold.Order))
 		busy += max(s.Claimed, s.busy(0, c.outlook.Service))
+		served += s.Busy
+		c.outlook.Bare += btoi(c.fn.EverySite && s.Copy == plan.None && s.Hosts)
 	}
+	c.outlook.Busy = max(int(served), btoi(served > 0))
 	c.outlook.FleetWanted = max(c.fn.Floor(hold), c.fn.Staged, int(math.Ceil(demand.Staff(busy))))
 	for _, s := range c.counted {
 		s.plan = plan.SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}

@@ -91,3 +91,11 @@ func TestAChainsBusiestSiteStaysAtItsShareWhileTheOthersCouldNearlyTakeOver(t *t
 		}
 	}
 }
+
+func TestInstancesThatStreamsFillCallForMore(t *testing.T) {
+	streaming := selling(0, 6)
+	streaming.Claimed = 6
+	if got := planSites(nil, streaming)[0].Outlook.FleetWanted; got <= 6 {
+		t.Errorf("with six instances full of streams, the fleet wants %d", got)
+	}
+}

@@ -52,7 +52,7 @@ func TestADirectRequestTakesTheNextLaneAndIsNoDemand(t *testing.T) {
 	p.Unclaim(in, namedRequest{"gives up", &log})
 	p.Release(in)
 	p.Claim(in, namedRequest{"third", &log})
-	p.Retire(in, "for the test")
+	p.Retire(in, Dismissed, "for the test")
 	p.Claim(in, namedRequest{"fourth", &log})
 	if want := []string{"first", "second", "buyer", "third refused", "fourth refused"}; !slices.Equal(log, want) {
 		t.Errorf("got %q, want %q", log, want)

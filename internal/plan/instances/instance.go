@@ -40,6 +40,7 @@ type Instance struct {
 	Ready     bool   // it is in service
 	Busy      int    // the requests that it has, and one more if that is lined up
 	Retired   string // why; it takes no further request
+	Cause     Cause  // of that
 	Withdrawn string // why it is to be retired as soon as it has started
 	held      bool   // ready, but waiting for the rest of its revision
 	workers   Workers
@@ -103,9 +104,9 @@ func (p *Pool) Admit(in *Instance, start, sample time.Duration, wholeAtBirth boo
 	}
 	switch {
 	case p.stopping:
-		p.Retire(in, nodeStops)
+		p.Retire(in, Dismissed, nodeStops)
 	case in.Withdrawn != "":
-		p.Retire(in, in.Withdrawn)
+		p.Retire(in, Dismissed, in.Withdrawn)
 	case p.mustWait(in):
 		in.held = true
 		p.Reconcile()
@@ -115,12 +116,12 @@ func (p *Pool) Admit(in *Instance, start, sample time.Duration, wholeAtBirth boo
 }
 
 // Retire takes a ready instance out of service. A busy one is stopped when its requests end.
-func (p *Pool) Retire(in *Instance, why string) {
+func (p *Pool) Retire(in *Instance, cause Cause, why string) {
 	if in.Retired != "" {
 		return
 	}
 	p.noteWorkers(in, WorkerFree)
-	in.Retired, in.Ready = why, false
+	in.Retired, in.Cause, in.Ready = why, cause, false
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })
 	in.refuseClaims()
@@ -151,7 +152,7 @@ func (p *Pool) Remove(in *Instance, failure string) {
 			p.Fail(in.Retired)
 		}
 	}
-	p.Retire(in, "its process died")
+	p.Retire(in, Faulty, "its process died")
 	p.all = slices.DeleteFunc(p.all, func(other *Instance) bool { return other == in })
 	p.host.ChangeRoom(&p.room, p.room.Plus(-1))
 }
@@ -225,7 +226,7 @@ func (p *Pool) Withdraw(snapshot, why string) {
 	}
 	for _, in := range p.all {
 		if in.Snapshot == snapshot && in.Ready {
-			p.Retire(in, why)
+			p.Retire(in, Dismissed, why)
 		} else if in.Snapshot == snapshot {
 			in.Withdrawn = why
 		}
@@ -253,7 +254,7 @@ func (p *Pool) retireAll(why string) {
 	p.SetAllotment(allot.Allotment{})
 	for _, in := range p.all {
 		if in.Ready {
-			p.Retire(in, why)
+			p.Retire(in, Dismissed, why)
 		} else if in.isStarting() {
 			in.Withdrawn = why
 		}

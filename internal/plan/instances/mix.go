@@ -116,13 +116,13 @@ func (p *Pool) changeMix(want int) {
 		}
 	}
 	change := p.remixer.Next(now, mix, p.State(), want)
-	p.retireSome(-change.Outdated, superseded, func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
-	p.retireSome(-change.Main, p.room.WhyEnd(p.ready), isMain)
+	p.retireSome(-change.Outdated, Dismissed, superseded, func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
+	p.retireSome(-change.Main, Surplus, p.room.WhyEnd(p.ready), isMain)
 	why := p.room.WhyEnd(p.ready)
 	if why == allot.NotNeeded && p.remixer.Yielded() {
 		why = CanaryYielded
 	}
-	p.retireSome(-change.Canary, why, p.isCanary)
+	p.retireSome(-change.Canary, Surplus, why, p.isCanary)
 	if change.Main > 0 && p.source.OnDisk {
 		p.host.Load(p.source)
 		return
@@ -147,11 +147,11 @@ func tally(g *pool.Group, in *Instance) {
 }
 
 // retireSome takes idle instances before busy ones.
-func (p *Pool) retireSome(count int, why string, of func(*Instance) bool) {
+func (p *Pool) retireSome(count int, cause Cause, why string, of func(*Instance) bool) {
 	for _, busy := range []bool{false, true} {
 		for _, in := range p.all {
 			if count > 0 && in.Ready && in.Occupied() == busy && of(in) {
-				p.Retire(in, why)
+				p.Retire(in, cause, why)
 				count--
 			}
 		}

@@ -6,7 +6,6 @@ package instances
 
 import (
 	"container/list"
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/allot"
@@ -217,6 +216,7 @@ func (p *Pool) Reconcile() {
 	p.superviseStarts()
 	want := p.Sizer.Want(p.host.Now(), p.State())
 	defer p.hurryStreams(want)
+	defer p.yieldStreams()
 	p.setAlarm()
 	p.shedStarts()
 	withTrial := p.tendOverdue(want)
@@ -226,9 +226,7 @@ func (p *Pool) Reconcile() {
 	}
 	p.remixer = pool.Remixer{}
 	p.noteMain()
-	for p.ready > want && len(p.idle) > 0 {
-		p.Retire(slices.MinFunc(p.idle, bySoonestEnd), p.room.WhyEnd(p.ready))
-	}
+	p.retireSurplus(want)
 	switch {
 	case withTrial <= p.ready+p.starting || p.source == nil || p.host.Closed():
 	case p.host.Recall(): // which has gone on from here

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/pool"
 )
 
@@ -56,9 +55,21 @@ func (in *Instance) awaitsStreams() bool {
 	return in.Streams.Open() > 0 && in.Process.GivesStreamsTime()
 }
 
-// owesGrace says that a sound instance went for a release or a scale-in, and that the function is not down for want of its place.
-func (p *Pool) owesGrace(in *Instance) bool {
-	return p.RunsInFleet && (in.Retired == allot.NotNeeded || in.Retired == superseded || in.Retired == CanaryYielded)
+// owesGrace says that the instance is sound, and that the function is not down for want of its place.
+func (p *Pool) owesGrace(in *Instance) bool { return p.RunsInFleet && in.Cause != Faulty }
+
+// yieldStreams cuts those of retired instances short, for as many as have room that a higher priority needs.
+func (p *Pool) yieldStreams() {
+	if !p.room.Outranked {
+		return
+	}
+	waiting := slices.DeleteFunc(slices.Clone(p.all), func(in *Instance) bool { return !in.awaitsStreams() })
+	slices.SortStableFunc(waiting, bySoonestEnd)
+	staying := p.room.Limit(p.ready + p.starting + p.overdue)
+	spared := p.room.Limit(staying+len(waiting)) - staying
+	for _, in := range waiting[:len(waiting)-spared] {
+		in.Process.CutStreamsShort()
+	}
 }
 
 // hurryStreams cuts those of retired instances short, for as many as stand in the way of new ones.

@@ -41,13 +41,13 @@ func (p *fakeProcess) CutStreamsShort()       { p.cut = true }
 
 func TestStreamsLoseTheirGraceOnlyToAFailureOrAnOutage(t *testing.T) {
 	for _, c := range []struct {
-		why              string
+		cause            Cause
 		runsInFleet, cut bool
 	}{
-		{superseded, true, false},
-		{allot.NotNeeded, true, false},
-		{superseded, false, true},
-		{"a request timed out", true, true},
+		{Dismissed, true, false},
+		{Surplus, true, false},
+		{Dismissed, false, true},
+		{Faulty, true, true},
 	} {
 		host := &fakeHost{}
 		p := New(host, true, time.Second)
@@ -58,10 +58,10 @@ func TestStreamsLoseTheirGraceOnlyToAFailureOrAnOutage(t *testing.T) {
 		in := p.All()[0]
 		p.Admit(in, time.Millisecond, time.Millisecond, true)
 		in.Streams.Opened()
-		p.Retire(in, c.why)
+		p.Retire(in, c.cause, "any words")
 		p.Reconcile()
 		if cut := in.Process.(*fakeProcess).cut; cut != c.cut {
-			t.Errorf("retired as %q, with others in the fleet %v: cut short is %v", c.why, c.runsInFleet, cut)
+			t.Errorf("retired for cause %d, with others in the fleet %v: cut short is %v", c.cause, c.runsInFleet, cut)
 		}
 	}
 }

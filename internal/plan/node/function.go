@@ -59,6 +59,7 @@ type Function struct {
 	predecessor string              // one of those, or none; see findPredecessor
 
 	outlook   plan.Outlook
+	claims    plan.Claims
 	unhurried bool          // as in plan.Order
 	routes    *route.Table  // nil at first
 	reachedAt time.Duration // when reachesInstances last held
@@ -67,6 +68,7 @@ type Function struct {
 	status    PoolStatus
 	ceiling   *int
 	readiness readiness.Node
+	unmet     plan.Unmet
 
 	activity
 	entries
@@ -93,7 +95,7 @@ func (f *Function) Deploy(now time.Duration, record Record, change Change) {
 	n.begin(now)
 	switch {
 	case !f.Deployed():
-		f.wholeSince, f.reachedAt = never, now
+		f.wholeSince, f.reachedAt, f.claims, f.unmet = never, now, plan.Claims{}, plan.Unmet{}
 	case change.Redirected:
 		f.redirect()
 	case change.Replaced:

@@ -62,8 +62,14 @@ func (f *Function) observe(freeMemory int64) plan.Local {
 	f.setCeiling(&local, freeMemory)
 	f.followPhase(&local)
 	f.readiness = f.describeReadiness(&local, freeMemory)
+	if f.routes != nil { // or no planner has spoken yet
+		f.unmet = f.claims.Check(n.now, f.planned[0], n.Agent.CurrentHold(n.now, f.name), f.outlook, main.fit.StartTime)
+	}
 	return local
 }
+
+// Unmet is the claim that the fleet has long been short of, as of the last observation.
+func (f *Function) Unmet() plan.Unmet { return f.unmet }
 
 // setCeiling tells the pool, and the planner through local.
 func (f *Function) setCeiling(local *plan.Local, freeMemory int64) {

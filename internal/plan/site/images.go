@@ -31,7 +31,24 @@ func (s *survey) covered() float64 {
 }
 
 func (n *surveyed) eligible() bool {
-	return n.current && n.Copy != plan.Whole && !n.receiving() && n.Refusal == "" && n.room > 0
+	return n.current && n.Copy != plan.Whole && !n.receiving() && n.Refusal == "" && (n.room > 0 || n.keepsImage)
+}
+
+// hosts is false for a node that drains or is unfit, or that runs nothing.
+func (n *surveyed) hosts() bool {
+	return n.Heat.Room > 0 && (n.Ceiling == nil || *n.Ceiling > 0 || n.MemoryBound)
+}
+
+// admitFullNodes lets a site with no room have the image that a manifest asks for, since that needs only memory.
+func (s *survey) admitFullNodes() {
+	if !s.fn.EverySite || slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.eligible() || n.complete() }) {
+		return
+	}
+	coming := slices.ContainsFunc(s.members, (*surveyed).receiving)
+	for _, n := range s.members {
+		n.keepsImage = n.hosts() && !coming
+		n.allotment.MayTake = n.allotment.MayTake || n.hosts()
+	}
 }
 
 // forwardsAll says that the node passes on a load that it could run itself.

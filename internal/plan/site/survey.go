@@ -97,19 +97,20 @@ type survey struct {
 type surveyed struct {
 	*Node
 	*plan.NodeReport
-	index   int     // among the step's live nodes
-	current bool    // it knows the same snapshot as the planner
-	room    int     // for this function
-	speed   float64 // of its instances, as a share of the site's mean
-	late    bool    // its image will come well after the site has enough others
-	expects float64 // see weighCrowds
-	target  int
-	keep    *int
-	follow  *plan.Fetch // a feed that has just changed
-	pending *plan.Fetch
-	give    map[string]int
-	recall  bool
-	retain  int
+	index      int     // among the step's live nodes
+	current    bool    // it knows the same snapshot as the planner
+	room       int     // for this function
+	speed      float64 // of its instances, as a share of the site's mean
+	late       bool    // its image will come well after the site has enough others
+	keepsImage bool    // it may be given one though it has no room
+	expects    float64 // see weighCrowds
+	target     int
+	keep       *int
+	follow     *plan.Fetch // a feed that has just changed
+	pending    *plan.Fetch
+	give       map[string]int
+	recall     bool
+	retain     int
 
 	vacant     int // of room, what it need take from no other function
 	allotment  allot.Allotment
@@ -243,6 +244,7 @@ func (s *survey) measure() {
 
 // decide adds the function's order to those of each live node.
 func (s *survey) decide(orders [][]plan.Order) {
+	s.admitFullNodes()
 	s.spreadImage()
 	s.hurryIfSwamped()
 	s.limitStarts()
@@ -281,6 +283,9 @@ func (s *survey) summary() plan.SiteSummary {
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
 	}
 	sum.Room, sum.Contested = s.furtherRoom, s.furtherRoom
+	if sum.Busy = s.entry.Sub(s.awaited).Once * s.service.Seconds(); s.coresFull {
+		sum.Busy = min(sum.Busy, float64(s.total((*surveyed).lasting)))
+	}
 	if s.timed {
 		sum.Service, sum.CalmService = s.service, s.calmService
 	}
@@ -306,7 +311,7 @@ func (s *survey) summary() plan.SiteSummary {
 			sum.Refusal = n.Name + ": " + n.Refusal
 		}
 		sum.Capacity += float64(n.Capacity) * n.worth()
-		sum.Lost = sum.Lost || n.Lost
+		sum.Lost, sum.Hosts = sum.Lost || n.Lost, sum.Hosts || s.fn.EverySite && n.hosts()
 		sum.Outdated = sum.Outdated || (n.runs() || n.Outdated) && !n.complete()
 		if n.expected() {
 			sum.Useful += s.useful(n)

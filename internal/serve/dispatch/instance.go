@@ -320,10 +320,10 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	p.node.Changed(p.function)
 }
 
-// retire takes a ready instance out of service, with mu held. A busy one is
+// retire takes a faulty instance out of service, with mu held. A busy one is
 // stopped when its request ends.
 func (p *Pool) retire(in *instance, why string) {
-	p.rules.Retire(&in.Instance, why)
+	p.rules.Retire(&in.Instance, instances.Faulty, why)
 }
 
 // end gives back the right and the room of an instance that has no process.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
@@ -164,7 +163,7 @@ func (p *Pool) limitStreams(in *instance) {
 		return
 	}
 	grace := in.limits.StreamGrace
-	if in.Retired == allot.GaveWay || in.streams.hurried {
+	if in.streams.hurried {
 		grace = 0
 	}
 	in.streams.cutOff = time.AfterFunc(time.Until(in.retiredAt.Add(grace)), func() {
@@ -200,7 +199,7 @@ func (p *Pool) recall() bool {
 }
 
 func (in *instance) mayReturn() bool {
-	return in.Retired == allot.NotNeeded && in.GivesStreamsTime() && !in.stopped && in.Withdrawn == "" &&
+	return in.Cause == instances.Surplus && in.GivesStreamsTime() && !in.stopped && in.Withdrawn == "" &&
 		!poll.Closed(in.process.Retiring()) && !poll.Closed(in.process.Gone())
 }
 

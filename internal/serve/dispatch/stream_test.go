@@ -316,8 +316,8 @@ func TestReleaseAtAFullQuotaServesWhileStreamsGetTheirTime(t *testing.T) {
 
 func TestStreamsDoNotKeepRoomThatIsNeeded(t *testing.T) {
 	for name, need := range map[string]func(*hall){
-		"by another function": func(h *hall) {
-			h.pool.SetAllotment(allot.Allotment{Capped: true})
+		"by a higher priority": func(h *hall) {
+			h.pool.SetAllotment(allot.Allotment{Capped: true, Outranked: true})
 			h.pool.SetTarget(0)
 		},
 		"for a successor": func(h *hall) {

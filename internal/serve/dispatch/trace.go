@@ -58,7 +58,7 @@ func (p *Pool) traced() []*instance {
 	return slices.DeleteFunc(slices.Collect(p.instances), func(in *instance) bool { return !in.traced })
 }
 
-// makeRoomToTrace retires an instance of an overloaded pool that would otherwise
+// makeRoomToTrace retires an instance without streams, of an overloaded pool that would otherwise
 // fork none, with mu held.
 func (p *Pool) makeRoomToTrace() {
 	source := p.source()
@@ -66,10 +66,10 @@ func (p *Pool) makeRoomToTrace() {
 		return
 	}
 	full := p.rules.Ready() >= replaceAmong && p.rules.Ready() == p.rules.Allowed() && p.rules.Waiting() >= p.rules.Ready()
-	if full && !source.CostlyForks && p.rules.Sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
+	oldest := slices.IndexFunc(p.rules.All(), func(in *instances.Instance) bool { return in.Ready && in.Streams.Open() == 0 })
+	if full && oldest >= 0 && !source.CostlyForks && p.rules.Sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
 		p.replacedAt = time.Now()
-		oldest := slices.IndexFunc(p.rules.All(), func(in *instances.Instance) bool { return in.Ready })
-		p.rules.Retire(p.rules.All()[oldest], "a new clone is to show what requests read now")
+		p.rules.Retire(p.rules.All()[oldest], instances.Dismissed, "a new clone is to show what requests read now")
 	}
 }
 

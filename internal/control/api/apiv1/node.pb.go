@@ -534,6 +534,9 @@ type FunctionState struct {
 	Held      int32          `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
 	HoldOrder int64          `protobuf:"varint,14,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
 	Readiness *NodeReadiness `protobuf:"bytes,15,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	// A claim that the whole fleet has long been short of, and the instances that it asks for.
+	Unmet          string `protobuf:"bytes,20,opt,name=unmet,proto3" json:"unmet,omitempty"`
+	UnmetInstances int32  `protobuf:"varint,21,opt,name=unmet_instances,json=unmetInstances,proto3" json:"unmet_instances,omitempty"`
 	// The catalog's revision at which the function's record, as the node goes by it, was written.
 	Heard int64 `protobuf:"varint,30,opt,name=heard,proto3" json:"heard,omitempty"`
 	// The snapshots that may yet be given a request here.
@@ -675,6 +678,20 @@ func (x *FunctionState) GetReadiness() *NodeReadiness {
 		return x.Readiness
 	}
 	return nil
+}
+
+func (x *FunctionState) GetUnmet() string {
+	if x != nil {
+		return x.Unmet
+	}
+	return ""
+}
+
+func (x *FunctionState) GetUnmetInstances() int32 {
+	if x != nil {
+		return x.UnmetInstances
+	}
+	return 0
 }
 
 func (x *FunctionState) GetHeard() int64 {
@@ -2057,7 +2074,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x05R\x03pid\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x124\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\x96\x04\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xd5\x04\n" +
 	"\rFunctionState\x12\x16\n" +
 	"\x06rights\x18\x01 \x01(\x05R\x06rights\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x05R\x06queued\x12\x18\n" +
@@ -2076,6 +2093,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"hold_order\x18\x0e \x01(\x03R\tholdOrder\x128\n" +
 	"\treadiness\x18\x0f \x01(\v2\x1a.forktree.v1.NodeReadinessR\treadiness\x12\x14\n" +
+	"\x05unmet\x18\x14 \x01(\tR\x05unmet\x12'\n" +
+	"\x0funmet_instances\x18\x15 \x01(\x05R\x0eunmetInstances\x12\x14\n" +
 	"\x05heard\x18\x1e \x01(\x03R\x05heard\x12\x16\n" +
 	"\x06serves\x18\x1f \x03(\tR\x06servesB\n" +
 	"\n" +

@@ -1,0 +1,12 @@
+# N13: rights stayed set aside after the quota was raised again
+
+**Found by** a model testing the planners from outside.
+
+**How it showed.** After `set --quota 2` and `set --quota 12`, ten rights were unusable for as long as streams stayed open.
+
+**Cause.** A gift waited for its instances to end, and nothing withdrew it.
+
+**Fix.** A gift that has never been sent is withdrawn once the ledger would refuse it. Its instances go back into service. One that
+has been sent is still repeated until its outcome is certain, so the quota holds.
+
+**Tests.** `TestRaisedQuotaTakesBackTheRightsThatWaitForStreams`.
