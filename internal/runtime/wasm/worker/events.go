@@ -2,11 +2,8 @@ package worker
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
 )
@@ -31,7 +28,7 @@ func (w *worker) nextOrder() (order, error) {
 			if err := w.invoke(lane); err != nil {
 				return order{}, err
 			}
-		} else if next, ok, err := w.receive(nil, true); ok || err != nil {
+		} else if next, ok, err := w.receive(never, true); ok || err != nil {
 			return next, err
 		}
 	}
@@ -67,11 +64,7 @@ func (w *worker) nextEvent(until time.Duration) (kind hostcall.EventKind, number
 	if kind, number = w.takeEvent(); kind != hostcall.EventNone {
 		return kind, number, nil
 	}
-	var timeout *unix.Timespec
-	if until != math.MaxInt64 {
-		timeout = new(unix.NsecToTimespec(int64(max(max(until, 0)-w.clock.monotonic(), 0))))
-	}
-	next, ok, err := w.receive(timeout, w.takesRequests())
+	next, ok, err := w.receive(until, w.takesRequests())
 	switch {
 	case err != nil:
 		return 0, 0, err

@@ -1,6 +1,9 @@
 package worker
 
 import (
+	"math"
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -12,9 +15,30 @@ type order struct {
 	payload []byte
 }
 
-// receive waits once, for at most timeout (nil for no limit), and handles one
+const (
+	never = time.Duration(math.MaxInt64)
+	// longestWait is the most by which a timer is late after a pause. The kernel starts a stopped ppoll again with the time that it had left.
+	longestWait = time.Second
+)
+
+// awaitInput waits for input, or until the guest's monotonic clock reads until.
+func (w *worker) awaitInput(watched []unix.PollFd, until time.Duration) error {
+	if until == never {
+		_, err := unix.Ppoll(watched, nil, nil)
+		return err
+	}
+	for {
+		left := max(max(until, 0)-w.clock.monotonic(), 0)
+		timeout := unix.NsecToTimespec(int64(min(left, longestWait)))
+		if ready, err := unix.Ppoll(watched, &timeout, nil); ready > 0 || err != nil || left <= longestWait {
+			return err
+		}
+	}
+}
+
+// receive waits once, at most until the guest's monotonic clock reads until, and handles one
 // message of the traffic or returns one order. It may also do neither.
-func (w *worker) receive(timeout *unix.Timespec, takeOrders bool) (_ order, ok bool, err error) {
+func (w *worker) receive(until time.Duration, takeOrders bool) (_ order, ok bool, err error) {
 	fds := [...]unix.PollFd{{Fd: wire.TrafficInFD, Events: unix.POLLIN}, {Fd: wire.WorkerFD, Events: unix.POLLIN}}
 	watched := fds[:]
 	if !takeOrders {
@@ -22,7 +46,7 @@ func (w *worker) receive(timeout *unix.Timespec, takeOrders bool) (_ order, ok b
 	}
 	hasMessage, hasOrder := w.traffic.Buffered(), takeOrders && w.conn.Buffered()
 	if !hasMessage && !hasOrder {
-		if _, err := unix.Ppoll(watched, timeout, nil); err != nil {
+		if err := w.awaitInput(watched, until); err != nil {
 			return order{}, false, unlessTransient(err)
 		}
 		hasMessage, hasOrder = fds[0].Revents != 0, fds[1].Revents != 0
