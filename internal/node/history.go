@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/serve/gateway"
-	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/history"
 )
 
@@ -15,14 +15,43 @@ func (n *node) recordHistory(ctx context.Context, log *history.Log) {
 		now := n.clock.Now()
 		return now.Truncate(history.Period).Add(history.Period).Sub(now)
 	}
-	for poll.Sleep(ctx, untilNext()) {
-		now := n.clock.Now().Round(history.Period) // the agreed time may have been set back a little meanwhile
-		for _, f := range *n.loop.functions.Load() {
-			if counters := f.front.Counters(); counters.Entered > 0 {
-				log.Record(now, f.name, historyCounts(counters, f.front.Latencies()))
+	periodOver := time.NewTimer(untilNext())
+	defer periodOver.Stop()
+	for view := n.catalog.View(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-view.Stale():
+			before := view
+			view = n.catalog.View()
+			n.forgetNamesakes(log, before, view)
+		case <-periodOver.C:
+			now := n.clock.Now().Round(history.Period) // the agreed time may have been set back a little meanwhile
+			for _, f := range *n.loop.functions.Load() {
+				if counters := f.front.Counters(); counters.Entered > 0 {
+					log.Record(now, f.name, historyCounts(counters, f.front.Latencies()))
+				}
 			}
+			log.Expire(now)
+			periodOver.Reset(untilNext())
 		}
-		log.Expire(now)
+	}
+}
+
+// forgetNamesakes keeps a deleted function's past from a later one of its name, with which it shares the gateway's counters.
+func (n *node) forgetNamesakes(log *history.Log, before, view *catalog.View) {
+	for _, f := range *n.loop.functions.Load() {
+		old, was := before.Functions[f.name]
+		current, is := view.Functions[f.name]
+		if was == is && old.Deletions == current.Deletions {
+			continue
+		}
+		if was {
+			log.NoteDeleted(f.name, time.Now())
+		}
+		if current.Deletions > 0 { // not at the deletion, since requests end after it
+			log.Forget(f.name, historyCounts(f.front.Counters(), f.front.Latencies()))
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ type FunctionGlance struct {
 	Answered uint64 `json:"answered,omitempty"`
 	// Instances are counted by mode, or as "starting".
 	Instances map[string]int `json:"instances,omitempty"`
+	// Others counts those of Instances that are not the main revision's, by their revision's number.
+	Others map[int64]int `json:"others,omitempty"`
 
 	// Of the main snapshot.
 	Stored bool         `json:"stored,omitempty"`
@@ -77,9 +79,13 @@ func (s *Server) glance(function string) *Glance {
 	slices.Sort(g.Roles)
 
 	view, images, stored := s.config.Catalog.View(), s.config.Depot.Images(), s.config.Depot.Stored()
+	revisions := map[string]int64{} // by snapshot
 	for name, f := range state.Functions {
+		for _, p := range slices.Backward(view.Functions[name].History()) {
+			revisions[p.Snapshot.String()] = p.Generation
+		}
 		id := view.Functions[name].Snapshot.ID()
-		fg := &FunctionGlance{Rights: f.Rights, Offered: f.Answered + f.Refused + f.Failed, Answered: f.Answered, Stored: slices.Contains(stored, id), Instances: map[string]int{}}
+		fg := &FunctionGlance{Rights: f.Rights, Offered: f.Answered + f.Refused + f.Failed, Answered: f.Answered, Stored: slices.Contains(stored, id), Instances: map[string]int{}, Others: map[int64]int{}}
 		for _, image := range images {
 			if image.ID == id {
 				fg.Image = &ImageGlance{Percent: 100 * image.Have / image.Total, Lazy: image.Lazy, Standby: image.Standby || image.Ahead, Source: mainSource(image, stats.BytesReceived[id])}
@@ -90,12 +96,17 @@ func (s *Server) glance(function string) *Glance {
 		g.Functions[name] = fg
 	}
 	for _, instance := range state.Instances {
-		switch fg := g.Functions[instance.Function]; {
+		fg := g.Functions[instance.Function]
+		switch {
 		case fg == nil:
+			continue
 		case instance.Ready:
 			fg.Instances[instance.Mode]++
 		default:
 			fg.Instances["starting"]++
+		}
+		if number := revisions[instance.Snapshot]; number != view.Functions[instance.Function].Main {
+			fg.Others[number]++
 		}
 	}
 	return g
@@ -132,7 +143,8 @@ func (d *digest) read(config Config, function, snapshot string) (event.Kind, []S
 			})
 		}
 	}
-	return d.orphans[snapshot], slices.Clone(d.scaleOuts[function])
+	deleted := config.History.Deleted(function)
+	return d.orphans[snapshot], slices.DeleteFunc(slices.Clone(d.scaleOuts[function]), func(s ScaleOutGlance) bool { return s.Began.Before(deleted) })
 }
 
 var outcomeOf = map[event.Kind]string{event.ScaleOutReady: "ready", event.ScaleOutFailed: "failed"}

@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/telemetry/history"
 )
 
@@ -52,9 +54,9 @@ type histories struct {
 
 func (s *Server) historiesOf(q historyQuery) *histories {
 	if q.recent {
-		return &s.sweeper.of(q.function).recentHistory
+		return &s.sweepsOf(q.function).recentHistory
 	}
-	return &s.sweeper.of(q.function).wholeHistory
+	return &s.sweepsOf(q.function).wholeHistory
 }
 
 func (s *Server) nodeHistory(r *http.Request) history.Series {
@@ -62,7 +64,13 @@ func (s *Server) nodeHistory(r *http.Request) history.Series {
 	if q.recent {
 		periods = recentPeriods
 	}
-	return history.Series{Nodes: 1, Steps: s.config.History.Read(s.config.Clock.Now(), q.function, periods)}
+	series := history.Series{Nodes: 1, Steps: s.config.History.Read(s.config.Clock.Now(), q.function, periods)}
+	fn, deployed := s.config.Catalog.View().Functions[q.function]
+	beforeStart := func(p catalog.Publication) bool { return p.Published.Before(s.started) }
+	if deployed && time.Since(s.started) < history.Length*history.Period && slices.ContainsFunc(fn.History(), beforeStart) {
+		series.Recent = 1
+	}
+	return series
 }
 
 func (s *Server) siteHistory(r *http.Request) history.Series {

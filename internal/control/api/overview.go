@@ -45,6 +45,9 @@ type OverviewFunction struct {
 	Min            int    `json:"min"`
 	Priority       int    `json:"priority"`
 	DeadlineMillis int64  `json:"deadline_ms"`
+
+	Canary    catalog.Canary `json:"canary,omitzero"`
+	Deletions int            `json:"deletions,omitempty"` // of earlier functions of this name
 }
 
 // An OverviewNode is a member, with what it said if it answered.
@@ -87,6 +90,7 @@ func (s *Server) overview(r *http.Request) Overview {
 		o.Function = OverviewFunction{
 			Name: name, Revision: fn.Main, Snapshot: fn.Snapshot.ID().String(), MemoryBytes: fn.Snapshot.MemoryBytes,
 			Quota: fn.Spec.Quota, Min: fn.Spec.Min, Priority: fn.Spec.Priority, DeadlineMillis: fn.Spec.Deadline.Milliseconds(),
+			Canary: fn.Canary, Deletions: fn.Deletions,
 		}
 		o.Windows = overviewWindows(fn.Windows, s.config.Clock.Now())
 		o.Readiness = estimateReadiness(view, fn, answers, swept.catalogDown)
@@ -111,9 +115,17 @@ func overviewWindows(windows []calendar.Window, now time.Time) (list []OverviewW
 	return list
 }
 
+// requestedScaleOuts leaves out those of deleted functions of that name.
 func requestedScaleOuts(view *catalog.View, function string) (list []ScaleOutGlance) {
+	deletion := int64(-1)
 	for _, request := range view.ScaleOuts {
-		if request.Function != function {
+		// A delete writes a request for no instances, with no time to meet it in.
+		if request.Function == function && request.Instances == 0 && request.Deadline.Equal(request.Created) {
+			deletion = max(deletion, request.Order)
+		}
+	}
+	for _, request := range view.ScaleOuts {
+		if request.Function != function || request.Order <= deletion {
 			continue
 		}
 		s := ScaleOutGlance{ID: request.ID, Began: request.Created, Wanted: request.Instances}

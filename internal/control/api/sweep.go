@@ -24,6 +24,7 @@ const (
 	glancePatience = 500 * time.Millisecond
 	relayPatience  = glancePatience + time.Second
 	relayTries     = 3
+	nextRelayAfter = glancePatience / 2
 )
 
 // sweepPeriod is a quarter of a second for a small fleet, and a second for 800 nodes.
@@ -56,6 +57,8 @@ type sweep struct {
 
 // sweeps are those about one function.
 type sweeps struct {
+	deletions int // see catalog.Function
+
 	site  cached[[]*Glance]
 	fleet cached[sweep]
 
@@ -65,14 +68,18 @@ type sweeps struct {
 // functionsWatched bounds the functions whose sweeps are cached.
 const functionsWatched = 64
 
-func (s *sweeper) of(function string) *sweeps {
+func (s *Server) sweepsOf(function string) *sweeps {
+	return s.sweeper.of(function, s.config.Catalog.View().Functions[function].Deletions)
+}
+
+func (s *sweeper) of(function string, deletions int) *sweeps {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.byFunction[function] == nil {
+	if known := s.byFunction[function]; known == nil || known.deletions != deletions {
 		if s.byFunction == nil || len(s.byFunction) >= functionsWatched {
 			s.byFunction = map[string]*sweeps{}
 		}
-		s.byFunction[function] = &sweeps{}
+		s.byFunction[function] = &sweeps{deletions: deletions}
 	}
 	return s.byFunction[function]
 }
@@ -96,7 +103,7 @@ func membersBySite(view *catalog.View) map[string][]catalog.Member {
 func (s *Server) siteGlances(function string) []*Glance {
 	view := s.config.Catalog.View()
 	// A little under the period, or a caller on that period would miss every other one.
-	return s.sweeper.of(function).site.get(sweepPeriod(len(view.Members))*3/4, func() []*Glance {
+	return s.sweepsOf(function).site.get(sweepPeriod(len(view.Members))*3/4, func() []*Glance {
 		glances, _ := askEach(context.Background(), membersBySite(view)[s.config.Site], func(_ context.Context, node string) (g *Glance, err error) {
 			if node == s.config.Name {
 				return s.glance(function), nil
@@ -110,7 +117,7 @@ func (s *Server) siteGlances(function string) []*Glance {
 
 func (s *Server) fleetSweep(function string) sweep {
 	view := s.config.Catalog.View()
-	return s.sweeper.of(function).fleet.get(sweepPeriod(len(view.Members))*9/10, func() sweep {
+	return s.sweepsOf(function).fleet.get(sweepPeriod(len(view.Members))*9/10, func() sweep {
 		result := sweep{glances: map[string]*Glance{}}
 		var mu sync.Mutex
 		group := newGroup()
@@ -136,20 +143,41 @@ func (s *Server) fleetSweep(function string) sweep {
 	})
 }
 
-// askRelay gives up within about relayPatience. The next sweep carries on down the list. This node is its own site's relay.
+// askRelay turns to a further member whenever one fails or is slow, and takes the first answer, so that a frozen relay
+// does not hide its site. If none answers, the next sweep carries on down the list. This node is its own site's relay.
 func askRelay[T any](s *Server, site string, members []catalog.Member, path string, own func() T) (none T) {
 	if site == s.config.Site {
 		return own()
 	}
-	first, _ := s.sweeper.relays.LoadOrStore(site, len(members)/2) // neither the planner nor a lead
-	began := time.Now()
-	for at := first.(int); at < first.(int)+relayTries && time.Since(began) < glancePatience; at++ {
-		var answer T
-		if s.config.Peers.getJSON(members[at%len(members)].Name, path, relayPatience, &answer) == nil {
-			return answer
-		}
-		s.sweeper.relays.Store(site, (at+1)%len(members))
+	type reply struct {
+		from   int
+		answer T
+		err    error
 	}
+	stored, _ := s.sweeper.relays.LoadOrStore(site, len(members)/2) // neither the planner nor a lead
+	first, tries := stored.(int), min(relayTries, len(members))
+	replies := make(chan reply, tries)
+	for asked, failed := 0, 0; failed < tries; {
+		var slow <-chan time.Time
+		if asked < tries {
+			r := reply{from: (first + asked) % len(members)}
+			go func() {
+				r.err = s.config.Peers.getJSON(members[r.from].Name, path, relayPatience, &r.answer)
+				replies <- r
+			}()
+			asked, slow = asked+1, time.After(nextRelayAfter)
+		}
+		select {
+		case <-slow:
+		case r := <-replies:
+			if r.err == nil {
+				s.sweeper.relays.Store(site, r.from)
+				return r.answer
+			}
+			failed++
+		}
+	}
+	s.sweeper.relays.Store(site, (first+tries)%len(members))
 	return none
 }
 

@@ -55,9 +55,10 @@ func outside(periods int, now time.Time) func(Step) bool {
 // A Log is one node's history. It has steps only for periods with requests, so it takes
 // at most 18 KiB for a function, and nothing for one that has had none. The zero value is ready for use.
 type Log struct {
-	mu     sync.Mutex
-	totals map[string]Counts
-	steps  map[string][]Step // oldest first
+	mu      sync.Mutex
+	totals  map[string]Counts
+	steps   map[string][]Step // oldest first
+	deleted map[string]time.Time
 }
 
 // Record takes a function's totals since the node started. What is new counts towards the last period that is over.
@@ -68,9 +69,7 @@ func (l *Log) Record(now time.Time, function string, totals Counts) {
 	if totals == before {
 		return
 	}
-	if l.totals == nil {
-		l.totals, l.steps = map[string]Counts{}, map[string][]Step{}
-	}
+	l.prepare()
 	steps := slices.DeleteFunc(l.steps[function], outside(Length, now))
 	step := Step{LastEnd(now), totals.combine(before, func(a, b uint32) uint32 { return a - b })}
 	if last := len(steps) - 1; last >= 0 && steps[last].End == step.End {
@@ -80,6 +79,36 @@ func (l *Log) Record(now time.Time, function string, totals Counts) {
 		steps = append(make([]Step, 0, min(2*len(steps)+1, Length)), steps...)
 	}
 	l.totals[function], l.steps[function] = totals, append(steps, step)
+}
+
+func (l *Log) prepare() {
+	if l.totals == nil {
+		l.totals, l.steps, l.deleted = map[string]Counts{}, map[string][]Step{}, map[string]time.Time{}
+	}
+}
+
+// Forget drops a function's steps. What its totals have so far goes into no later step.
+func (l *Log) Forget(function string, totals Counts) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.prepare()
+	l.totals[function] = totals
+	delete(l.steps, function)
+}
+
+// NoteDeleted says when, by the node's own clock, it heard that a function was deleted.
+func (l *Log) NoteDeleted(function string, at time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.prepare()
+	l.deleted[function] = at
+}
+
+// Deleted returns the last such time, or the zero time. What began before it belongs to an earlier function of that name.
+func (l *Log) Deleted(function string) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.deleted[function]
 }
 
 func (s Step) plus(other Step) Step {
@@ -105,6 +134,8 @@ func (l *Log) Read(now time.Time, function string, periods int) []Step {
 type Series struct {
 	Nodes int    `json:"nodes"`
 	Steps []Step `json:"steps,omitempty"` // oldest first
+	// Recent counts those of Nodes that have started within the time of the steps, and so may have lost some.
+	Recent int `json:"recent,omitempty"`
 }
 
 // Sum adds series up, period by period.
@@ -112,6 +143,7 @@ func Sum(parts []Series) (sum Series) {
 	byEnd := map[int64]Step{}
 	for _, part := range parts {
 		sum.Nodes += part.Nodes
+		sum.Recent += part.Recent
 		for _, step := range part.Steps {
 			byEnd[step.End] = step.plus(byEnd[step.End])
 		}

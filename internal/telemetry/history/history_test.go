@@ -62,8 +62,8 @@ func TestMemoryIsBoundedAndIdleFunctionsTakeNone(t *testing.T) {
 
 func TestSumAddsEveryCount(t *testing.T) {
 	one := Step{10, Counts{1, 2, 3, 4, 5, [Buckets]uint32{15: 6}}}
-	got := Sum([]Series{{1, []Step{one}}, {1, nil}, {3, []Step{answered(5, 1), one}}})
-	if want := []Step{answered(5, 1), {10, Counts{2, 4, 6, 8, 10, [Buckets]uint32{15: 12}}}}; got.Nodes != 5 || !slices.Equal(got.Steps, want) {
+	got := Sum([]Series{{1, []Step{one}, 0}, {1, nil, 1}, {3, []Step{answered(5, 1), one}, 2}})
+	if want := []Step{answered(5, 1), {10, Counts{2, 4, 6, 8, 10, [Buckets]uint32{15: 12}}}}; got.Nodes != 5 || got.Recent != 3 || !slices.Equal(got.Steps, want) {
 		t.Errorf("got %v", got)
 	}
 }

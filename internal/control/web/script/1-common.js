@@ -6,6 +6,7 @@ const byId = (id) => document.getElementById(id);
 const whole = (n) => Math.round(n).toLocaleString("en");
 const sum = (items, of) => items.reduce((total, item) => total + (of(item) ?? 0), 0);
 const instancesOf = (node) => sum(MODES, (mode) => node.instances?.[mode]);
+const mainInstancesOf = (node) => instancesOf(node) - sum(Object.values(node.others ?? {}), Number);
 const plural = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
 const modeOf = (image) => (image.standby ? "standby" : image.lazy ? "lazy" : "full");
 const placedAs = (mode) => (mode === "standby" || mode === "cached" ? `${mode} copy` : `${mode} fork`);
@@ -21,8 +22,8 @@ function html(tag, className, ...children) {
   return element;
 }
 
-// What the page shows: the last overview, and the node that was clicked.
-const shown = { overview: null, nodes: new Map(), chosen: null };
+// What the page shows: the last overview, when it came, whether the next is overdue, and the node that was clicked.
+const shown = { overview: null, at: 0, stale: false, nodes: new Map(), chosen: null };
 
 // prepare clears a canvas, at the screen's resolution, and returns what drawing needs.
 function prepare(canvas) {
@@ -52,7 +53,7 @@ function chartOn(canvas, most, label, since) {
     pen.fillText(label(tick), left - 6, y(tick) + 4);
     pen.strokeRect(left, Math.round(y(tick)) + 0.5, width, 0);
   }
-  pen.fillText("now", width, height - 2);
+  pen.fillText(shown.stale ? clock(shown.at) : "now", width, height - 2);
   pen.textAlign = "left";
   pen.fillText(since, left, height - 2);
   return { pen, width, colour, left, top, y };

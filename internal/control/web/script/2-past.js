@@ -3,34 +3,42 @@
 const [PAST_SECONDS, STEP_SECONDS] = [900, 5];
 
 // Steps are by their end, and only periods with requests have one.
-const past = { steps: new Map(), end: 0, missing: 0, wholeAt: -Infinity };
+const past = { steps: new Map(), end: 0, missing: 0, recent: 0, wholeAt: -Infinity };
 
 const lostOf = (step) => step.refused + step.failed + step.late;
 const endedOf = (step) => step.answered + step.refused + step.failed;
 const millis = (ms) => (ms < 1 ? "<1 ms" : duration(ms / 1000));
 
 // quantile estimates milliseconds from a histogram whose bucket i ends at 2^i ms. The last has no end.
-function quantile(buckets, share) {
-  let rank = share * sum(buckets, Number);
-  for (const [i, count] of buckets.entries()) {
+// The count of late answers divides the bucket that has the deadline, so the estimate is on the right side of that.
+function quantile({ latencies, late }, share) {
+  const deadline = shown.overview.function.deadline_ms;
+  const spans = latencies.flatMap((count, i) => {
     const from = i === 0 ? 0 : 2 ** (i - 1);
-    if (count > 0 && rank <= count) return i === buckets.length - 1 ? from : from + ((2 ** i - from) * rank) / count;
+    const to = i === latencies.length - 1 ? from : 2 ** i;
+    if (!(from < deadline && deadline < to)) return [[from, to, count]];
+    const over = Math.min(count, Math.max(0, late - sum(latencies.slice(i + 1), Number)));
+    return [[from, deadline, count - over], [deadline, to, over]];
+  });
+  let rank = share * sum(latencies, Number);
+  for (const [from, to, count] of spans) {
+    if (count > 0 && rank <= count) return from + ((to - from) * rank) / count;
     rank -= count;
   }
   return null;
 }
 
 function forgetPast() {
-  Object.assign(past, { steps: new Map(), end: 0, missing: 0, wholeAt: -Infinity });
+  Object.assign(past, { steps: new Map(), end: 0, missing: 0, recent: 0, wholeAt: -Infinity });
 }
 
 // Of two versions of a step the fuller stays, so what a node has counted outlasts it on an open page.
-function recordPast({ steps = [], end, nodes, members }) {
+function recordPast({ steps = [], end, nodes, members, recent = 0 }) {
   for (const step of steps) {
     if (endedOf(step) >= endedOf(past.steps.get(step.end) ?? step)) past.steps.set(step.end, step);
   }
   past.steps = new Map([...past.steps].filter(([at]) => at > end - PAST_SECONDS && at <= end).sort(([a], [b]) => a - b));
-  Object.assign(past, { end, missing: members - nodes });
+  Object.assign(past, { end, recent, missing: members - nodes });
 }
 
 // pastChart reaches back to the first request. It also notes on the canvas which time lies where, for showStep.
@@ -62,12 +70,12 @@ function drawPastRequests(steps) {
 
 function drawLatency(steps) {
   const timed = steps.filter((step) => step.latencies.some(Boolean));
-  const most = Math.max(10, ...timed.map((step) => quantile(step.latencies, 0.99)));
+  const most = Math.max(10, ...timed.map((step) => quantile(step, 0.99)));
   const { pen, colour, x, y, across, left, width, top } = pastChart("latency", most, (ms) => (ms ? millis(ms) : "0"));
   for (const [share, strokeStyle] of [[0.99, colour.lazy], [0.5, colour.full]]) {
     Object.assign(pen, { strokeStyle, lineWidth: 1.75 }).beginPath();
     timed.forEach((step, i) => {
-      const level = y(quantile(step.latencies, share));
+      const level = y(quantile(step, share));
       if (timed[i - 1]?.end !== step.end - STEP_SECONDS) pen.moveTo(x(step), level);
       pen.lineTo(x(step) + across, level);
     });
@@ -84,7 +92,11 @@ function drawPast() {
   const steps = [...past.steps.values()];
   drawPastRequests(steps);
   drawLatency(steps);
-  byId("past-note").textContent = past.missing > 0 ? `(${plural(past.missing, "node")} not counted)` : "";
+  const gaps = [
+    past.missing > 0 && `${plural(past.missing, "node")} not counted`,
+    past.recent > 0 && `${plural(past.recent, "node")} counted only since starting`,
+  ].filter(Boolean);
+  byId("past-note").textContent = gaps.length ? `(${gaps.join("; ")})` : "";
 }
 
 function describeLosses(steps) {
@@ -97,9 +109,9 @@ function pastFigures() {
   const [lost, ended, errors] = [lostOf, endedOf, (step) => step.errors].map((of) => sum(steps, of));
   const lastMinute = steps.filter((step) => step.end > past.end - 60);
   const latencies = lastMinute[0]?.latencies.map((_, i) => sum(lastMinute, (step) => step.latencies[i])) ?? [];
-  const [p99, deadline] = [quantile(latencies, 0.99), shown.overview.function.deadline_ms];
+  const [p99, deadline] = [quantile({ latencies, late: sum(lastMinute, (step) => step.late) }, 0.99), shown.overview.function.deadline_ms];
   const share = lost ? ` (${Number(((100 * lost) / ended).toPrecision(2))}%)` : "";
-  const label = `lost in 15 min${share}${errors ? `; ${whole(errors)} got 5xx` : ""}`;
+  const label = `lost in 15 min${share}${errors ? `; ${whole(errors)} got 5xx` : ""}${past.missing > 0 || past.recent > 0 ? "; a partial count" : ""}`;
   return [
     Object.assign(figure(past.end ? lost : "–", label, ended, { lost }), { id: "lost", title: describeLosses(steps) }),
     figure(p99 === null ? "–" : millis(p99), "p99 in the last minute", deadline, { [p99 > deadline ? "lost" : "answered"]: p99 }),
@@ -110,7 +122,7 @@ function pastFigures() {
 function showStep(event) {
   const distance = (step) => Math.abs(step.end - STEP_SECONDS / 2 - event.target.timeAt(event.offsetX));
   const [step] = [...past.steps.values()].filter((s) => distance(s) < 2 * STEP_SECONDS).sort((a, b) => distance(a) - distance(b));
-  const [p50, p99] = [0.5, 0.99].map((share) => quantile(step?.latencies ?? [], share));
+  const [p50, p99] = [0.5, 0.99].map((share) => step && quantile(step, share));
   placeTip(event, step && [
     `${STEP_SECONDS} s up to ${clock(step.end * 1000)}`,
     `${whole(step.answered)} answered${step.errors ? `, ${whole(step.errors)} with 5xx` : ""}`,

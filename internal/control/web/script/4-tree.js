@@ -6,7 +6,7 @@ const EASING_MS = 110;
 
 const tree = { forks: new Map(), round: false, drawnAt: 0, moving: false };
 
-// collectForks keeps a parent that has died or dropped the image, where it last was.
+// collectForks keeps a node that has died, and a parent that has dropped the image, where it last was.
 function collectForks(nodes) {
   const forks = new Map();
   const add = (name) => {
@@ -17,7 +17,7 @@ function collectForks(nodes) {
     forks.set(name, { name, node, source, mode, x: last?.x, y: last?.y });
     add(source);
   };
-  for (const node of nodes) if (node.image || node.orphan === "image-lost") add(node.name);
+  for (const node of nodes) if (node.image || node.orphan === "image-lost" || (node.down && tree.forks.has(node.name))) add(node.name);
   return forks;
 }
 
@@ -56,11 +56,11 @@ function layOutTree({ nodes, function: fn }) {
     fork.x ??= (fork.parent ?? fork.goal).x; // so that it grows out of its parent
     fork.y ??= (fork.parent ?? fork.goal).y;
     const largest = tree.round ? Math.max(4, Math.min(8, 110 / Math.sqrt(tree.forks.size))) : 11;
-    fork.radius = largest * (0.55 + 0.45 * Math.min(1, instancesOf(fork.node) / (fork.node.room || 1)));
+    fork.radius = largest * (0.55 + 0.45 * Math.min(1, mainInstancesOf(fork.node) / (fork.node.room || 1)));
   }
   const advice = fn.name ? `No node has the image in memory. Try: forktree scale ${fn.name} 12` : "No function yet. Try: forktree deploy examples/checkout";
   byId("tree-note").textContent = tree.forks.size === 0 ? advice
-    : `${plural(tree.forks.size, "node")}, ${deepest} deep. Size is instances; dashes are still arriving. Click a fork for why it went there.`;
+    : `Revision ${fn.revision}: ${plural(tree.forks.size, "node")}, ${deepest} deep. Size is instances; dashes are still arriving. Click a fork for why it went there.`;
   moveTree();
 }
 
@@ -135,7 +135,7 @@ function drawFork({ pen, colour }, { x, y, radius, mode, node, name }) {
 }
 
 function drawLabel({ pen, colour, width }, { x, y, radius, name, node }) {
-  const text = instancesOf(node) ? `${name} ×${instancesOf(node)}` : name;
+  const text = mainInstancesOf(node) ? `${name} ×${mainInstancesOf(node)}` : name;
   const half = pen.measureText(text).width / 2 + 2;
   const place = [text, Math.min(width - half, Math.max(half, x)), Math.max(10, y - radius - 9)];
   Object.assign(pen, { textAlign: "center", lineWidth: 4, lineJoin: "round", strokeStyle: colour.panel, fillStyle: colour.text });

@@ -2,20 +2,30 @@
 
 const RIVALS_SHOWN = 3;
 
-async function choose(name) {
-  shown.chosen = name;
+// What the story on show, or on its way, is about.
+const told = { subject: null };
+
+function choose(name) {
+  [shown.chosen, told.subject] = [name, null];
   drawChosen();
   drawSites(shown.overview);
   moveTree();
-  if (!name) return;
+}
+
+// askStory asks again when the revision changes, or the node's image does.
+async function askStory({ name, image, orphan }) {
+  const fn = shown.overview.function;
+  const subject = JSON.stringify([name, fn.snapshot, image && image.percent === 100, orphan]);
+  if (subject === told.subject) return;
+  told.subject = subject;
   byId("why-story").replaceChildren(html("h3", "", "Asking its planner…"));
   let parts;
   try {
-    parts = tell(await ask("story", { function: shown.overview.function.name, node: name }));
+    parts = tell(await ask("story", { function: fn.name, node: name }));
   } catch (error) {
     parts = [html("p", "bad", `No answer: ${error.message}`)];
   }
-  if (shown.chosen === name) byId("why-story").replaceChildren(...parts);
+  if (subject === told.subject) byId("why-story").replaceChildren(...parts);
 }
 
 function drawChosen() {
@@ -24,25 +34,35 @@ function drawChosen() {
   if (!node) return;
   byId("why-title").replaceChildren(node.name, html("span", "quiet", ` in site ${node.site}`));
   byId("why-now").replaceChildren(...describe(node).map((line) => html("p", "", line)));
+  askStory(node);
+}
+
+// reasonFor finds the decision that brought the image into the node's memory. A copy for its disk cache is
+// another decision, and so is one for an image that it has dropped and got again.
+function reasonFor(node, story) {
+  if (!node?.image) return story.findLast((event) => event.why)?.why;
+  const dropped = story.findLastIndex(({ kind }) => kind === "evicted" || kind === "image-lost");
+  return story.slice(dropped + 1).findLast((event) => event.why && event.mode !== "cached")?.why;
 }
 
 function tell(story) {
-  const why = story.findLast((event) => event.why)?.why;
+  const node = shown.nodes.get(shown.chosen);
+  const why = reasonFor(node, story);
   const section = (title, ...content) => [html("h3", "", title), ...content];
   const steps = story.map((event) => html("tr", "", html("td", "quiet", clock(event.time)), html("td", "", wordsFor(event))));
   const history = steps.length ? section("What happened", html("table", "steps", ...steps)) : [];
   if (!why) {
-    const node = shown.nodes.get(shown.chosen);
-    const text = node?.stored ? "The snapshot is stored on this node's disk, so no planner had to send it here."
+    const text = node?.stored && !node.image?.source ? "The snapshot is stored on this node's disk, so no planner had to send it here."
       : node?.image ? "The planner that chose this node has restarted, or no longer has the record."
       : "No planner has chosen this node for the function.";
     return [...section("Why here", html("p", "", text)), ...history];
   }
+  const parents = [...new Set(why.parents)].map((parent) => (parent === shown.chosen ? "its own disk" : parent));
   return [
     ...section("Why one more node", html("p", "", why.need)),
     ...(why.candidates?.length ? section(`Why this node: predictions by ${why.planner}`, ratingTable(why.candidates.slice(0, 1 + RIVALS_SHOWN))) : []),
     ...section("Why this mode", html("p", "", why.mode)),
-    ...section("From whom", html("p", "", [...new Set(why.parents)].join(", ") + (why.lazy_parent ? `; page faults go to ${why.lazy_parent}` : ""))),
+    ...section("From whom", html("p", "", parents.join(", ") + (why.lazy_parent ? `; page faults go to ${why.lazy_parent}` : ""))),
     ...history,
   ];
 }

@@ -1,0 +1,13 @@
+# DB5: the dashboard's losses were wrong after a delete or a restart
+
+**Found by** a model that used the dashboard in Chromium. A function that was deleted and deployed again lost 41.8%, and the page said 25%.
+It also listed a scale-out of "0 of 0". After two restarts, 1,675 losses became 843 without a word.
+
+**Cause.** The history, its caches and the scale-outs went by the function's name alone. "0 of 0" was the request by which a delete ends
+holds. The history is in memory, and nothing said when a node's began.
+
+**Fix.** A node drops the steps when the name is used again, and so do the caches and an open page. Scale-outs up to the delete are left out.
+A node that started within the 15 minutes, and after the function was published, says so, and the page calls its count partial. It does so
+for a node that has just joined too. The counts that a restart loses are not brought back.
+
+**Test.** `TestDashboardCountsThroughASplitADeleteAndARestart`, on real nodes.
