@@ -8,7 +8,7 @@ a manifest's limit. Repeat `forktree schedule add NAME 1 --at 2030-03-01T10:00:0
 each one's checkpoint, and the log written since, pass 1,300 MiB. In the first run they had 963 MiB and 352 to 375 MiB.
 
 Start all three. None is ready after 150 s, so nothing is served. Each logs "the state does not match its hash" of another voter,
-between timeouts. 1 run of 1. In a run with no such burst, and a checkpoint of 863 MiB, all were ready after 68 s. The machine
+between timeouts. 2 runs of 2. In a run with no such burst, and a checkpoint of 863 MiB, all were ready after 68 s. The machine
 then had 33 GB of memory in use, against 5 GB before. This takes a rare mix: very large manifests, and many overlapping commands.
 
 **Promise.** A confirmed release survives the death of every node at once, and the cluster returns with no operator. If embedded
