@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"net/http"
+	"strings"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -30,7 +31,7 @@ func (f Function) HookRequest(path string, header http.Header) []byte {
 
 func (f Function) ownRequest(method, path string, header http.Header, body []byte) []byte {
 	method, path, body = f.frame(method, path, header, body)
-	return abi.AppendRequest(nil, method, path, f.ProbeHost(), header, body)
+	return abi.AppendRequest(nil, method, strings.ReplaceAll(path, " ", "%20"), f.ProbeHost(), header, body)
 }
 
 // AsSent returns a request that is written like a sample as a client would send it.

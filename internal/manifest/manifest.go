@@ -165,13 +165,19 @@ func (f *Function) TakeScaling(from Function) {
 	f.Priority, f.Private = from.Priority, from.Private
 }
 
-// Alongside returns f with limits that also suit a request that the other
+// Alongside returns f with limits and calls that also suit a request that the other
 // revision may turn out to serve.
 func (f Function) Alongside(other Function) Function {
 	f.Idempotent = f.Idempotent && other.Idempotent
 	f.Timeout = max(f.Timeout, other.Timeout)
-	f.MaxBodyBytes = min(f.MaxBodyBytes, other.MaxBodyBytes)
-	f.BodyLimitSet = f.BodyLimitSet || other.LimitsBodies()
+	if other.LimitsBodies() && (!f.LimitsBodies() || other.MaxBodyBytes < f.MaxBodyBytes) {
+		f.MaxBodyBytes, f.BodyLimitSet = other.MaxBodyBytes, true
+	}
+	for _, callee := range other.Calls {
+		if !slices.Contains(f.Calls, callee) {
+			f.Calls = append(slices.Clip(f.Calls), callee)
+		}
+	}
 	return f
 }
 

@@ -170,6 +170,20 @@ func (r Request) CheckForSending() error {
 	if _, err := url.ParseRequestURI(r.Path); err != nil || !strings.HasPrefix(r.Path, "/") || strings.ContainsAny(r.Path, " #") {
 		return fmt.Errorf("path: %q is not a path that starts with /, and has any space, # or %% escaped", r.Path)
 	}
+	return r.checkHeader()
+}
+
+// CheckSamples reports a sample that could not be sent to a server. It is for deploys; Validate must pass what is stored.
+func (f Function) CheckSamples() error {
+	for _, sample := range append([]Request{f.Sample}, f.Samples...) {
+		if err := sample.checkHeader(); err != nil && f.Runtime == RuntimeProcess {
+			return fmt.Errorf("the sample for %s: %w", sample.Path, err)
+		}
+	}
+	return nil
+}
+
+func (r Request) checkHeader() error {
 	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
 		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(strings.Join(r.Header[name], ", ")) {
 			return fmt.Errorf("header: the name or the value of %q has a character that HTTP forbids", name)

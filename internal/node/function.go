@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/image"
@@ -38,6 +39,7 @@ type function struct {
 	giving       bool
 	dismissed    bool // it was deleted, and may still have instances
 	copySearch   copySearch
+	outgoingEnds *time.Timer // nil at first
 }
 
 // function returns nil unless one of that name is deployed.
@@ -125,11 +127,14 @@ func (l *loop) deploy(f *function, record catalog.Function) {
 	case f.record.Deletions != record.Deletions: // this node never saw the tombstone
 		l.dismiss(f)
 	}
-	spec := record.Spec
+	now := l.clock.Now()
+	spec, outgoing := record.Serving(now), record.MayRun(now)
 	main := l.newRevision(f, catalog.Revision{
-		Number: record.Main, Spec: spec, Snapshot: record.Snapshot, Published: record.Published, Stored: record.Stored,
+		Number: record.Main, Spec: record.Spec, Snapshot: record.Snapshot, Published: record.Published, Stored: record.Stored,
 	})
-	f.front.SetRevisions(countedRevisions(record))
+	main.described.Renewed = onlyRenewed(l.catalog.View(), record)
+	f.front.SetRevisions(countedRevisions(record), metricsPaths(outgoing)...)
+	l.awaitOutgoing(f, outgoing, now)
 	next := rules.Record{
 		Main: &main.described, Quota: spec.Quota, Minted: record.Minted, Min: spec.Min, Priority: spec.Priority, Calls: spec.Calls,
 		EverySite: spec.EverySite, KeepsReplica: spec.KeepsReplica, Idle: spec.Idle, Deadline: spec.Deadline, Windows: record.Windows,
@@ -137,12 +142,12 @@ func (l *loop) deploy(f *function, record catalog.Function) {
 	var canary *revision
 	if second, split := record.Numbered(record.Canary.Revision); split {
 		canary = l.newRevision(f, second)
-		next.Canary, next.Percent, spec = &canary.described, second.Percent, spec.Alongside(second.Spec)
+		next.Canary, next.Percent = &canary.described, second.Percent
 	}
 	change := f.changeTo(record, main, canary)
 	f.record, f.main, f.canary = record, main, canary
 	f.rules.Deploy(l.now(), next, change)
-	if change.Revised || change.Adjusted {
+	if change.Revised || change.Adjusted || len(record.Outgoing) > 0 {
 		f.front.SetSpec(spec)
 	}
 }

@@ -29,6 +29,7 @@ type call struct {
 	entry  audit.Entry
 	// awaitEntry is nil unless the call has begun in the audit log.
 	awaitEntry func()
+	changing   bool // it is a change, and has been let through
 }
 
 type callKey struct{}
@@ -69,7 +70,9 @@ func (c *call) begin(request any) error {
 	if stop, ok := request.(*apiv1.StopRequest); ok && stop.Started == nil { // the first of two calls, which changes nothing
 		return nil
 	}
-	return c.recordBeginning()
+	err := c.recordBeginning()
+	c.changing = err == nil && c.rule.change != "" && !c.rule.onlyRefusals
+	return err
 }
 
 // functionOf returns the function that a request names, if any.
@@ -198,7 +201,7 @@ func (authorizer) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		response, err := next(ctx, request)
 		if err != nil {
-			err = whyEnded(ctx, err)
+			err = c.whyEnded(ctx, err)
 			c.end(nil, err)
 			return nil, c.caller.narrowError(err)
 		}
@@ -218,7 +221,7 @@ func (authorizer) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 			return next(ctx, conn)
 		}
 		stream := &authorizedStream{StreamingHandlerConn: conn, call: c}
-		err := whyEnded(ctx, next(ctx, stream))
+		err := c.whyEnded(ctx, next(ctx, stream))
 		c.end(stream.last, err)
 		return c.caller.narrowError(err)
 	}
@@ -240,12 +243,21 @@ func (who caller) narrowError(err error) error {
 	return errorf(connect.CodeOf(err), "%s", text)
 }
 
-// whyEnded prefers the guard's reason for ending a call to what the call made of that.
-func whyEnded(ctx context.Context, err error) error {
-	if cause, ok := errors.AsType[*connect.Error](context.Cause(ctx)); ok && err != nil {
+// whyEnded prefers the guard's reason for ending a call to what the call made of that. A change that had begun
+// was not refused, though, and only its own error says how far it came.
+func (c *call) whyEnded(ctx context.Context, err error) error {
+	cause, ended := errors.AsType[*connect.Error](context.Cause(ctx))
+	if !ended || err == nil {
+		return err
+	}
+	if !c.changing {
 		return cause
 	}
-	return err
+	own := err.Error()
+	if coded, ok := errors.AsType[*connect.Error](err); ok && coded.Error() == own {
+		own = coded.Message()
+	}
+	return errorf(connect.CodeFailedPrecondition, "%s; the command had begun, and may have taken effect, but was ended early: %s", own, cause.Message())
 }
 
 // An authorizedStream is for calls with one request, which is read before their handler runs.

@@ -98,6 +98,12 @@ func (p *Peers) HasCopy(ctx context.Context, node string, id snapshot.ID) (bool,
 	return response.GetHasCopy(), plainError(err)
 }
 
+// Unfit implements publish.Peers.
+func (p *Peers) Unfit(ctx context.Context, node string, m snapshot.Manifest) (string, error) {
+	response, err := p.node(node).Fit(ctx, &apiv1.FitRequest{Manifest: m.Marshal()})
+	return response.GetUnfit(), plainError(err)
+}
+
 // Inventory implements publish.Peers.
 func (p *Peers) Inventory(ctx context.Context, node string) (ids []snapshot.ID, err error) {
 	response, err := p.store(node).Inventory(ctx, &apiv1.InventoryRequest{})

@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
 // SetSecret implements AuthorService.
@@ -62,20 +63,26 @@ func (s *Server) nodesOnDemand(ctx context.Context) func() []*apiv1.NodeStatusRe
 func describeSecret(view *catalog.View, name string, nodes func() []*apiv1.NodeStatusResponse) *apiv1.Secret {
 	secret := view.Secrets[name]
 	described := &apiv1.Secret{Name: name, Version: secret.Version, Updated: timestamppb.New(secret.Updated), UsedBy: view.UsersOf(name)}
-	sellsWithFormer := func(r catalog.Revision) bool {
-		return slices.Contains(view.RotatedSince(r.Spec), name) && (r.Percent > 0 || hasInstance(nodes(), r))
-	}
-	for _, function := range described.UsedBy {
-		if slices.ContainsFunc(view.Functions[function].Revisions(), sellsWithFormer) {
+	for _, function := range slices.Sorted(maps.Keys(view.Functions)) {
+		if sellsWithFormer(view, view.Functions[function], name, nodes) {
 			described.FormerValueIn = append(described.FormerValueIn, function)
 		}
 	}
 	return described
 }
 
-// hasInstance reports whether a revision still runs, as a replaced one does until its successor has taken over.
-func hasInstance(nodes []*apiv1.NodeStatusResponse, r catalog.Revision) bool {
-	id := r.Snapshot.ID().String()
+// sellsWithFormer reports whether a snapshot with a former value of the secret has traffic or instances.
+func sellsWithFormer(view *catalog.View, fn catalog.Function, secret string, nodes func() []*apiv1.NodeStatusResponse) bool {
+	return slices.ContainsFunc(fn.Revisions(), func(r catalog.Revision) bool {
+		return slices.Contains(view.RotatedSince(r.Spec), secret) && (r.Percent > 0 || hasInstance(nodes(), r.Snapshot.ID()))
+	}) || slices.ContainsFunc(fn.Outgoing, func(o catalog.Outgoing) bool {
+		return slices.Contains(view.RotatedIn(o), secret) && hasInstance(nodes(), o.Snapshot)
+	})
+}
+
+// hasInstance reports whether a snapshot still runs, as a replaced one does until its successor has taken over.
+func hasInstance(nodes []*apiv1.NodeStatusResponse, of snapshot.ID) bool {
+	id := of.String()
 	return slices.ContainsFunc(nodes, func(node *apiv1.NodeStatusResponse) bool {
 		return slices.ContainsFunc(node.Instances, func(i *apiv1.Instance) bool { return i.Snapshot == id })
 	})

@@ -30,3 +30,15 @@ func TestFormerValueIsNamedUntilItsLastInstanceHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestFormerValueIsNamedWhileClonesFromBeforeARenewalRun(t *testing.T) {
+	before := catalog.Outgoing{Snapshot: snapshot.ID{1}, Holds: &manifest.HeldSecrets{SetAt: map[string]time.Time{"key": {}}}}
+	fn := catalog.Function{Spec: manifest.New("shop"), Main: 1, Outgoing: []catalog.Outgoing{before}}
+	view := &catalog.View{Functions: map[string]catalog.Function{"shop": fn}, Secrets: map[string]catalog.Secret{"key": {Updated: time.Now()}}}
+	nodes := func() []*apiv1.NodeStatusResponse {
+		return []*apiv1.NodeStatusResponse{{Instances: []*apiv1.Instance{{Function: "shop", Snapshot: before.Snapshot.String()}}}}
+	}
+	if named := describeSecret(view, "key", nodes).FormerValueIn; len(named) != 1 {
+		t.Errorf("the former value is said to be in %v", named)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -45,6 +46,11 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 		remains := Function{Deleted: true, Spec: manifest.Function{Name: name}, Generation: f.Generation, Minted: f.Minted, Deletions: f.Deletions + 1}
 		for _, p := range f.History() {
 			remains.Previous = append(remains.Previous, Publication{Snapshot: p.Snapshot, Generation: p.Generation})
+		}
+		for _, o := range f.Outgoing {
+			if !slices.ContainsFunc(remains.Previous, func(p Publication) bool { return p.Snapshot == o.Snapshot }) {
+				remains.Previous = append(remains.Previous, Publication{Snapshot: o.Snapshot})
+			}
 		}
 		for _, revision := range f.Revisions() {
 			for _, patch := range revision.Patch.Manifests() {

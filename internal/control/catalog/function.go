@@ -43,6 +43,8 @@ type Function struct {
 	Former  int64             `json:"former,omitempty"` // the last main revision with other code, or else the last of all
 	Windows []calendar.Window `json:"windows,omitempty"`
 
+	Outgoing []Outgoing `json:"outgoing,omitempty"` // the latest first
+
 	// Redirections counts rollbacks and changes of traffic. It tells them from releases, even for a node that skips records.
 	Redirections int `json:"redirections,omitempty"`
 
@@ -192,6 +194,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			if next, err = old.renewed(rollout.Renews, Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}); err != nil {
 				return nil, err
 			}
+			next = c.withOutgoing(old, next)
 			return []clientv3.Op{putFunction(key, next)}, nil
 		}
 		declared := spec
@@ -230,7 +233,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			}
 			revision.Code = old.Code
 		}
-		next = successor(old, revision, rollout.Percent)
+		next = c.withOutgoing(old, successor(old, revision, rollout.Percent))
 		next.Declared = overridden(declared, spec)
 		writes = append(writes, putFunction(key, next))
 		if slices.ContainsFunc(next.Spec.Hosts, func(host string) bool { return !slices.Contains(hostsBefore, host) }) {

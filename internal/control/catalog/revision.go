@@ -260,6 +260,7 @@ func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, ed
 			}
 			return spec.Holds.WithReplaced(view.RotatedSince(spec))
 		})
+		*f = c.withOutgoing(before, *f)
 		return nil
 	})
 }

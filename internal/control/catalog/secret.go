@@ -88,12 +88,14 @@ func (v *View) CheckSecrets(fn manifest.Function) error {
 }
 
 // RotatedSince lists the secrets of which a revision's snapshot holds a former value.
-func (v *View) RotatedSince(revision manifest.Function) (names []string) {
-	if revision.Holds == nil {
+func (v *View) RotatedSince(revision manifest.Function) []string { return v.rotated(revision.Holds) }
+
+func (v *View) rotated(held *manifest.HeldSecrets) (names []string) {
+	if held == nil {
 		return nil
 	}
-	for _, name := range slices.Sorted(maps.Keys(revision.Holds.SetAt)) {
-		if secret, set := v.Secrets[name]; set && !secret.Updated.Equal(revision.Holds.SetAt[name]) {
+	for _, name := range slices.Sorted(maps.Keys(held.SetAt)) {
+		if secret, set := v.Secrets[name]; set && !secret.Updated.Equal(held.SetAt[name]) {
 			names = append(names, name)
 		}
 	}

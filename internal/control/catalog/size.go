@@ -37,7 +37,7 @@ func checkRevisionSize(r Revision) error {
 		"and %d for its snapshot's description; give the manifest a smaller sample or env", maxRevisionBytes>>10, spec>>10, (size-spec)>>10)
 }
 
-// withinLimit lets go of spare revisions, the oldest first, until the record can be written.
+// withinLimit lets go of spare revisions and then of outgoing snapshots, the oldest first, until the record can be written.
 func (f functionRecord) withinLimit() functionRecord {
 	f.Previous = slices.Clone(f.Previous)
 	for i, p := range slices.Backward(f.Previous) {
@@ -48,6 +48,9 @@ func (f functionRecord) withinLimit() functionRecord {
 			break
 		}
 		f.Previous[i].Kept = nil
+	}
+	for len(f.Outgoing) > 0 && len(encode(f)) > maxRecordBytes {
+		f.Outgoing = f.Outgoing[:len(f.Outgoing)/2]
 	}
 	return f
 }

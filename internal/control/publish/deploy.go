@@ -20,7 +20,7 @@ var ErrOneNode = errors.New("a snapshot is published only once it is stored on t
 // and then publishes it in one transaction. After an error the function is as
 // it was, unless the error says otherwise.
 func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact runtime.Artifact, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
-	if err := cmp.Or(fn.Validate(), catalog.CheckSize(fn)); err != nil {
+	if err := cmp.Or(fn.Validate(), fn.CheckSamples(), catalog.CheckSize(fn)); err != nil {
 		return catalog.Function{}, err
 	}
 	if _, err := p.now(ctx); err != nil {

@@ -27,6 +27,8 @@ type Peers interface {
 	Store(ctx context.Context, node string, m snapshot.Manifest, sources []string) error
 	// HasCopy calls the node's Publisher.HasCopy.
 	HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, error)
+	// Unfit calls the node's Publisher.Fit, and returns why it cannot run the snapshot, or nothing.
+	Unfit(ctx context.Context, node string, m snapshot.Manifest) (why string, err error)
 	// Inventory calls the node's Publisher.Inventory.
 	Inventory(ctx context.Context, node string) ([]snapshot.ID, error)
 }

@@ -86,6 +86,10 @@ func (f fleet) HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, 
 	return err == nil && f[node].HasCopy(id), err
 }
 
+func (f fleet) Unfit(ctx context.Context, node string, m snapshot.Manifest) (string, error) {
+	return f[node].unfit(ctx, node, m)
+}
+
 func (f fleet) Inventory(ctx context.Context, node string) ([]snapshot.ID, error) {
 	if err := f.reach(ctx, node); err != nil {
 		return nil, err

@@ -85,6 +85,9 @@ func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout cat
 		defer stop()
 	}
 	c, err := p.startAgain(starting, &r, rollout, progress)
+	if err == nil && rollout.Automatic && r.Spec.Runtime == manifest.RuntimeProcess { // a module takes nothing from its machine
+		err = p.checkReach(starting, r.Snapshot, c.snapshot)
+	}
 	if err != nil {
 		return catalog.Function{}, cmp.Or(context.Cause(starting), err)
 	}

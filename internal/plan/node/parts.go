@@ -163,6 +163,8 @@ type Revision struct {
 	ImageBytes, WireBytes, FileBytes int64
 	Chunks                           int
 	Program                          Program
+	// Renewed are its earlier snapshots that differ only in age.
+	Renewed []string
 }
 
 // A Program is a revision's code and data, as the node's runtime sees them.

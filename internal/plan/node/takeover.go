@@ -41,10 +41,14 @@ func (f *Function) noteArrival(forDemand bool) {
 }
 
 // endOverdue stops the revisions that were withdrawn too long ago, even with no successor
-// here. The node then forwards the function's requests, or refuses them.
+// here. The node then forwards the function's requests, or refuses them. A renewal
+// withdraws nothing, so the clones that are running go on, as they do if it fails.
 func (f *Function) endOverdue() {
 	f.takeover.StartTime = f.main.fit.StartTime
 	for _, id := range f.takeover.Step(f.node.now, f.pool.Serves(), f.hasShare) {
+		if slices.Contains(f.main.Renewed, id) && f.pool.Uses(id).Ready > 0 {
+			continue
+		}
 		f.withdraw(id, fmt.Sprintf("its revision was replaced %v ago", f.takeover.Limit().Round(time.Second)))
 	}
 }

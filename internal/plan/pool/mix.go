@@ -33,6 +33,7 @@ type Mix struct {
 	// CanaryIdle says that requests wait beside a canary that has had its share.
 	CanaryIdle bool
 	yielding   bool // a canary whose share is less than an instance gets none at the limit
+	atOnce     int  // costly clones that may be replaced at a time, if that is more than one
 }
 
 // A Change is how many instances to start, or if negative to retire.
@@ -47,7 +48,7 @@ func (m Mix) Next(want int) (c Change) {
 	c.Main = min(main-m.Main.total(), free)
 	if m.CostlyForks && !m.Cold && m.Percent == 0 {
 		// Every node has the image at about the same time. Replacing all at once would take the cores from the requests.
-		c.Main = min(c.Main, max(0, main+1-m.Outdated-m.Main.total()))
+		c.Main = min(c.Main, max(0, main+max(m.atOnce, 1)-m.Outdated-m.Main.total()))
 	}
 	c.Canary = min(canary-m.Canary.total(), free-max(0, c.Main))
 

@@ -10,6 +10,9 @@ const (
 	// stayPatience, and the time of two starts, is how long a node's last replica waits for other nodes to replace theirs.
 	stayPatience = 12 * time.Second
 
+	// turnsTake is the time in which a node aims to replace its costly clones. It leaves the rest of takeover.Limit for their image.
+	turnsTake = 15 * time.Second
+
 	// A canary that yields its right does so for yieldFactor times what the change
 	// took, within these bounds, so that changing over wastes little of that right.
 	yieldFactor        = 20
@@ -47,6 +50,7 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	if r.outgoing = m.Outdated + max(0, m.Main.Open-main) + max(0, m.Canary.Open-canary); m.Failing {
 		r.outgoing = 0
 	}
+	m.atOnce = m.pace(now - r.outgoingSince)
 	wait := notice
 	if m.Cold {
 		wait = coldNotice
@@ -57,6 +61,16 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	}
 	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+wait
 	return m.Next(want)
+}
+
+// pace returns how many outdated instances must be replaced at a time, for all to be done within turnsTake.
+func (m Mix) pace(elapsed time.Duration) int {
+	start := m.StartTime
+	if m.Main.Open == 0 { // the successors may be slower than any that has been timed
+		start = max(start, elapsed)
+	}
+	turns := max(1, int((turnsTake-elapsed)/max(start, time.Millisecond)))
+	return (m.Outdated + turns - 1) / turns
 }
 
 // Outgoing is how many ready instances are to be replaced.

@@ -2,6 +2,7 @@ package output
 
 import (
 	"encoding/hex"
+	"html"
 	"iter"
 	"regexp"
 	"slices"
@@ -27,7 +28,11 @@ func readings(text string) iter.Seq2[string, int] {
 	}
 }
 
-// unescape knows the escapes of URLs, of JSON and of string literals. Its length is 0 for none.
+const longestEscape = 12
+
+var entity = regexp.MustCompile(`^&#?[[:alnum:]]+;`)
+
+// unescape knows the escapes of URLs, of HTML, of JSON and of string literals. Its length is 0 for none.
 func unescape(text string) (meant string, length int) {
 	switch {
 	case text[0] == '+':
@@ -35,6 +40,10 @@ func unescape(text string) (meant string, length int) {
 	case text[0] == '%':
 		if meant, ok := hexAt(text, 1, 2); ok {
 			return meant, 3
+		}
+	case text[0] == '&':
+		if name := entity.FindString(text[:min(len(text), longestEscape)]); name != "" {
+			return html.UnescapeString(name), len(name)
 		}
 	case text[0] != '\\' || len(text) < 2:
 	case text[1] == 'u':
@@ -70,11 +79,10 @@ func unitAt(text string) rune {
 	return -1
 }
 
-var partOfEscape = regexp.MustCompile(`^(%(25)?[[:xdigit:]]?|(\\u[dD][[:xdigit:]]{3})?(\\(x[[:xdigit:]]?|u[[:xdigit:]]{0,3})?)?)$`)
+var partOfEscape = regexp.MustCompile(`^(&#?[[:alnum:]]*|%(25)?[[:xdigit:]]?|(\\u[dD][[:xdigit:]]{3})?(\\(x[[:xdigit:]]?|u[[:xdigit:]]{0,3})?)?)$`)
 
 // mayBeCut reports whether the end of a text is too short to say what was to come.
 func mayBeCut(rest string) bool {
-	const longestEscape = 12
 	return len(rest) < longestEscape && partOfEscape.MatchString(rest)
 }
 

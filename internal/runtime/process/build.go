@@ -70,7 +70,7 @@ func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io
 	if len(absent) > 0 && output != nil {
 		fmt.Fprintln(output, rules.LeftOut(absent)+orBuildIt)
 	}
-	return pack(built, shipped.kept)
+	return pack(built, shipped.kept, shareable)
 }
 
 const orBuildIt = ", or have build make it."
@@ -94,7 +94,7 @@ func buildImage(ctx context.Context, dir string, fn manifest.Function, output io
 
 // buildInCopy runs a command in a copy of the named entries of dir. The caller removes the copy.
 func buildInCopy(ctx context.Context, dir string, names []string, command string, output io.Writer) (_ string, err error) {
-	packed, err := pack(dir, names)
+	packed, err := pack(dir, names, asItIs)
 	if err != nil {
 		return "", err
 	}
@@ -125,18 +125,21 @@ func buildInCopy(ctx context.Context, dir string, names []string, command string
 	return scratch, nil
 }
 
-func pack(dir string, names []string) ([]byte, error) {
+func pack(dir string, names []string, amend func(*tar.Header)) ([]byte, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
 	var packed bytes.Buffer
-	if err := archive.PackOnly(&packed, root, shareable, names); err != nil {
+	if err := archive.PackOnly(&packed, root, amend, names); err != nil {
 		return nil, fmt.Errorf("packing %s: %w", dir, err)
 	}
 	return packed.Bytes(), nil
 }
+
+// asItIs keeps exact times, by which a build tells what is out of date. It only lets the build write to its own copy.
+func asItIs(header *tar.Header) { header.Mode |= 0o600 }
 
 // shareable lets the function's user, who will not own the files, read them.
 // Whole seconds keep the headers of thousands of files short.

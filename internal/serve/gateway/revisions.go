@@ -38,8 +38,9 @@ type revisionCounts struct {
 	latencies latencies
 }
 
-// SetRevisions drops the counts of any other. Only the goroutine that calls Add may call it.
-func (f *Function) SetRevisions(listed []Revision) {
+// SetRevisions drops the counts of any other. outgoingMetrics are the paths of revisions that are out of use, but may still
+// answer. Only the goroutine that calls Add may call it.
+func (f *Function) SetRevisions(listed []Revision, outgoingMetrics ...string) {
 	old, next := f.revisions.Load().all, &revisions{}
 	for _, l := range listed {
 		r := revision{Revision: l, former: l.Snapshot, counts: &revisionCounts{}}
@@ -54,6 +55,11 @@ func (f *Function) SetRevisions(listed []Revision) {
 			next.hidden = append(next.hidden, manifest.CanonicalPath(l.Metrics))
 		}
 	}
+	for _, path := range outgoingMetrics {
+		next.hidden = append(next.hidden, manifest.CanonicalPath(path))
+	}
+	slices.Sort(next.hidden)
+	next.hidden = slices.Compact(next.hidden)
 	f.revisions.Store(next)
 }
 
