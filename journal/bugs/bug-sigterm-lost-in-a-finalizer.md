@@ -25,4 +25,4 @@ A second SIGTERM was rejected: many servers take it as an order to stop without 
 
 **Test.** `TestSIGTERMWaitsUntilAServerHasTidiedUpAfterItsLastRequest`, whose server spends 30 ms in a finalizer after its answer.
 
-**What is left.** A main thread that runs a finalizer for its own timer at that very moment still misses the signal, as under any supervisor.
+**What was left.** A main thread that ran a finalizer for its own timer at that very moment still missed the signal: [K71](bug-k71-finalizer-swallows-sigterm.md).

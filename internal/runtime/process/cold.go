@@ -116,6 +116,7 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		load := workload{calls: len(fn.ReachableHosts()) > 0}
 		err = load.measureConcurrency(in)
 		p.Concurrency, p.Echoes = load.concurrency, t.echoes && in.kept.serverEchoes()
+		p.PythonPath = t.pythonPath
 	}
 	if err == nil || errors.Is(err, errManyZombies) { // which only cuts that measure short
 		p.Replica, err = in.startCost(ctx, l)
@@ -134,17 +135,18 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 const refusalTime = 5 * time.Second
 
 // launchTrialReplica does without the agents if the server ends at once with them, as
-// Node.js does under its permission model, and a JVM that lacks the module java.instrument.
+// Node.js does under its permission model, a JVM that lacks the module java.instrument,
+// and a script that sets PYTHONPATH only where it is unset.
 func (r *processRuntime) launchTrialReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate) (*instance, launched, error) {
-	t.echoes = fn.Env[reseed.EchoSwitch] != "off"
+	t.echoes, t.pythonPath = fn.Env[reseed.EchoSwitch] != "off", true
 	for {
 		reads.From(ctx).Begin()
 		in := r.newInstance("warm-up", fn)
 		l, err := in.launchReplica(ctx, t, jail.Files{})
-		if !l.endedAtOnce || !t.echoes {
+		if !l.endedAtOnce || !t.echoes && !t.pythonPath {
 			return in, l, err
 		}
-		t.echoes = false
+		t.echoes, t.pythonPath = false, false
 	}
 }
 
@@ -239,6 +241,9 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	env := environment(in.fn, t.container, given, hostname)
 	env[warmupVariable] = warden.ReplicaWarmup
 	prepend(env, "RUBYOPT", reseed.RubyPeer(reseed.EchoDir), " ")
+	if t.pythonPath {
+		prepend(env, "PYTHONPATH", reseed.PythonExits, ":")
+	}
 	if t.echoes {
 		prepend(env, "NODE_OPTIONS", reseed.NodeEcho, " ")
 		prepend(env, "JAVA_TOOL_OPTIONS", reseed.JavaEcho, " ")
@@ -294,10 +299,11 @@ func (in *instance) passHooks(ctx context.Context, t *replicaTemplate) error {
 
 // A replicaTemplate is a function's files as they were deployed, for all of a node's replicas.
 type replicaTemplate struct {
-	jail      *jail.Jail
-	container *container // nil unless the function has an image
-	secrets   *secretFiles
-	echoes    bool // see platform
+	jail       *jail.Jail
+	container  *container // nil unless the function has an image
+	secrets    *secretFiles
+	echoes     bool // see platform
+	pythonPath bool // likewise
 }
 
 // replicaTemplate returns the image's, which lasts as long as the image does.
@@ -312,7 +318,7 @@ func (r *processRuntime) replicaTemplate(img *image.Image, fn manifest.Function,
 		if err != nil {
 			return nil, fmt.Errorf("unpacking the snapshot's files: %w", err)
 		}
-		t.echoes = p.Echoes && fn.Env[reseed.EchoSwitch] != "off"
+		t.echoes, t.pythonPath = p.Echoes && fn.Env[reseed.EchoSwitch] != "off", p.PythonPath
 		r.spawn(func() {
 			r.followSecrets(t.secrets, img.Lost())
 			forget()
@@ -355,7 +361,7 @@ func (t *replicaTemplate) furnish(fn manifest.Function, memory io.ReaderAt) (err
 	}
 	// A cloned function's code also has its checkpoint, its parent's files and the agents.
 	err = errors.Join(root.RemoveAll(criu.Images), root.RemoveAll(reseed.Dir), t.jail.NameUser(t.container.accountOr(fn)))
-	err = errors.Join(err, reseed.InstallEcho(root), reseed.InstallPeer(root))
+	err = errors.Join(err, reseed.InstallEcho(root), reseed.InstallPeer(root), reseed.InstallExits(root))
 	for _, name := range slices.Sorted(maps.Keys(warden.Identity{}.Files())) { // each cell mounts its own on these
 		err = errors.Join(err, writeForAll(root, name, nil))
 	}
