@@ -64,7 +64,10 @@ type conn struct {
 type call struct {
 	message
 	limit   time.Duration // the age of the connection at which it is given up
-	writing atomic.Bool   // the caller itself is in a write
+	timeout time.Duration
+	timer   *time.Timer // that gives it up
+	paused  bool        // it waits for its own body
+	writing atomic.Bool // the caller itself is in a write
 
 	upload *sender // nil unless the call has a body
 
@@ -146,10 +149,12 @@ func (c *conn) read() {
 			c.answered(f, nil)
 		case kindBusy:
 			c.answered(f, ErrNotSent)
-		case kindData, kindEnd, kindAbort, kindCredit, kindStop:
+		case kindData, kindEnd, kindAbort, kindCredit, kindStop, kindEarly:
 			if !c.handleBodyFrame(f) {
 				return
 			}
+		case kindMoved:
+			c.renewLimit(f.id)
 		case kindPing:
 			c.sendLater(kindPong, f.id, nil)
 		case kindPong:
@@ -279,7 +284,7 @@ func (c *conn) ping() {
 }
 
 func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts [][]byte) ([]byte, Body, error) {
-	call := &call{message: message{kind: kindCall, parts: parts}, limit: c.age() + timeout}
+	call := &call{message: message{kind: kindCall, parts: parts}, limit: c.age() + timeout, timeout: timeout}
 	var client uint64
 	if body != nil {
 		if c.wholeOnly {
@@ -300,11 +305,11 @@ func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts
 	// A short call saves a goroutine's wake-up by making its own write.
 	writes := flush && call.size <= turnBytes
 	call.writing.Store(writes)
-	timer := time.AfterFunc(timeout, func() { c.giveUp(call) })
-	defer timer.Stop()
+	call.timer = time.AfterFunc(timeout, func() { c.giveUp(call) })
+	defer call.timer.Stop()
 	if body != nil {
 		call.upload = c.newSender(callBodyID(call.id), client, body)
-		call.upload.awaiting = func(begins bool) { c.pauseLimit(call, timer, timeout, begins) }
+		call.upload.awaiting = func(begins bool) { c.pauseLimit(call, begins) }
 	}
 	c.mu.Unlock()
 	c.mesh.wakeWatchdog()
@@ -324,14 +329,21 @@ func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts
 }
 
 // pauseLimit keeps the time that a call's body takes to arrive from counting against the peer.
-func (c *conn) pauseLimit(call *call, timer *time.Timer, timeout time.Duration, paused bool) {
+func (c *conn) pauseLimit(call *call, paused bool) {
+	c.mu.Lock()
+	call.paused = paused
+	call.timer.Stop()
+	c.mu.Unlock()
+	c.renewLimit(call.id)
+}
+
+// renewLimit follows a move of a call's body.
+func (c *conn) renewLimit(id uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if paused {
-		timer.Stop()
-	} else if c.calls[call.id] != nil {
-		call.limit = c.age() + timeout
-		timer.Reset(timeout)
+	if call := c.calls[id]; call != nil && !call.paused {
+		call.limit = c.age() + call.timeout
+		call.timer.Reset(call.timeout)
 	}
 }
 
@@ -448,10 +460,10 @@ func (c *conn) flushAll() {
 }
 
 // check is one tick of the watchdog. It reports whether the peer owes an answer.
-// One that is being served owes signs of life, so that its calls end if it dies.
+// One that is being served, or that sends a body, owes signs of life, so that those end if it dies.
 func (c *conn) check() bool {
 	c.mu.Lock()
-	owes := c.pinged || len(c.calls) > 0 || len(c.serving) > 0 || c.flushing
+	owes := c.pinged || len(c.calls) > 0 || len(c.serving) > 0 || len(c.receivers) > 0 || c.flushing
 	c.mu.Unlock()
 	roundTrip := time.Duration(c.roundTrip.Load())
 	if c.heard.Swap(false) || !owes {

@@ -44,6 +44,9 @@ const (
 	kindAbort  // it will never be whole
 	kindCredit // from its reader: so many bytes more may be sent
 	kindStop   // from its reader, who has left
+
+	kindEarly // the body's next kindEnd stands for exchange.EarlyEnd, and is not its last frame
+	kindMoved // bears a call's number: its body is still being read
 )
 
 // insideAlive also holds for the kinds that this version does not know, and ignores.

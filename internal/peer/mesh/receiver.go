@@ -34,6 +34,8 @@ type receiver struct {
 	buffered int   // in pieces
 	err      error // what follows them
 	trailer  []abi.Field
+	early    bool          // see kindEarly
+	movedAt  time.Duration // the age of the connection at the last kindMoved
 
 	window     int
 	granted    int           // and not yet received
@@ -119,7 +121,25 @@ func (r *receiver) Buffered() int {
 	return r.buffered
 }
 
-func (r *receiver) Trailer() []abi.Field { return r.trailer }
+func (r *receiver) Trailer() []abi.Field {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.trailer
+}
+
+// Moved is for a call's body. It starts the caller's timeout again, since what has been taken is still being read.
+func (r *receiver) Moved() {
+	r.mu.Lock()
+	now := r.conn.age()
+	due := now-r.movedAt > watchTick
+	if due {
+		r.movedAt = now
+	}
+	r.mu.Unlock()
+	if due {
+		r.conn.sendLater(kindMoved, r.id/2, nil)
+	}
+}
 
 func (r *receiver) Close() {
 	if r.conn.takeReceiver(r.id) != nil {
@@ -162,13 +182,24 @@ func (r *receiver) add(piece []byte) (allowed bool) {
 }
 
 // end says what follows the pieces that have come.
-func (r *receiver) end(err error, trailer []abi.Field) {
+func (r *receiver) end(err error, trailer []abi.Field) (over bool) {
+	defer poll.Nudge(r.wake)
 	r.mu.Lock()
-	if r.err == nil {
+	defer r.mu.Unlock()
+	switch {
+	case r.err != nil:
+	case r.early && err == io.EOF:
+		r.pieces, r.trailer, r.early = append(r.pieces, []byte{}), trailer, false
+	default:
 		r.err, r.trailer = err, trailer
 	}
-	r.mu.Unlock()
-	poll.Nudge(r.wake)
+	return r.err != nil
+}
+
+func (c *conn) receiverOf(id uint64) *receiver {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.receivers[id]
 }
 
 // takeReceiver returns nil if the body has ended or been closed already.
@@ -184,17 +215,22 @@ func (c *conn) takeReceiver(id uint64) *receiver {
 func (c *conn) handleBodyFrame(f frame) (sound bool) {
 	switch f.kind {
 	case kindData:
-		c.mu.Lock()
-		r := c.receivers[f.id]
-		c.mu.Unlock()
+		r := c.receiverOf(f.id)
 		return r == nil || r.add(f.payload)
+	case kindEarly:
+		if r := c.receiverOf(f.id); r != nil {
+			r.mu.Lock()
+			r.early = true
+			r.mu.Unlock()
+		}
 	case kindEnd:
 		trailer, err := ParseTrailer(f.payload)
-		if err != nil {
-			return false
+		end := io.EOF
+		if err != nil { // one function's doing, which must not cost the link
+			end = ErrAborted
 		}
-		if r := c.takeReceiver(f.id); r != nil {
-			r.end(io.EOF, trailer)
+		if r := c.receiverOf(f.id); r != nil && r.end(end, trailer) {
+			c.takeReceiver(f.id)
 		}
 	case kindAbort:
 		if r := c.takeReceiver(f.id); r != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // A Body is the rest of a call or a reply, which follows it in pieces. It has the methods
-// and the rules of exchange.Body: pieces are lent, and only io.EOF says that it is whole.
+// and the rules of exchange.Body: pieces are lent, an empty one is an early end, and only io.EOF says that it is whole.
 type Body interface {
 	Next() ([]byte, error)
 	Trailer() []abi.Field
@@ -63,9 +63,12 @@ func (s *sender) sendBody() (whole bool) {
 	for {
 		piece, err := s.next()
 		if err == io.EOF {
-			return s.send(newMessage(kindEnd, s.id, EncodeTrailer(s.body.Trailer())))
+			return s.sendEnd()
 		}
 		if err != nil {
+			return false
+		}
+		if len(piece) == 0 && !(s.send(newMessage(kindEarly, s.id, nil)) && s.sendEnd()) {
 			return false
 		}
 		for len(piece) > 0 {
@@ -76,6 +79,10 @@ func (s *sender) sendBody() (whole bool) {
 			piece = piece[size:]
 		}
 	}
+}
+
+func (s *sender) sendEnd() bool {
+	return s.send(newMessage(kindEnd, s.id, EncodeTrailer(s.body.Trailer())))
 }
 
 func (s *sender) next() ([]byte, error) {

@@ -5,6 +5,9 @@
 //
 // The commit point is the return of an Answer. Until then a failure is an error, of which the gateway makes a problem
 // document or another try. From then on it is an error from the answer's Body, and the client's stream is aborted.
+//
+// The request and the answer are two halves. Each ends once, as whole or as aborted, and the exchange is over when both have.
+// So an answer that is whole before its request has a Body all the same. See EarlyEnd.
 package exchange
 
 import (
@@ -25,8 +28,8 @@ const UnknownLength = -1
 
 // A Request is what a function is asked.
 //
-// Whoever takes it leaves Body alone until the function is certain to get the head. So after an error that says
-// that the function has not seen it, it can be tried elsewhere. After any other, one with a Body cannot.
+// Whoever takes it leaves Body alone for as long as possible. It can be tried elsewhere only
+// after an error that says that the function has not seen it, and only if Body is untouched.
 // A taker that has begun to read Body closes it, and is done with its pieces, by the time that
 // it returns an error or a whole answer, or else by the time that Close of the answer's Body returns.
 type Request struct {
@@ -37,6 +40,9 @@ type Request struct {
 	// Upgrade is the protocol that the client asks to switch to, such as "websocket". Head then has the whole
 	// request, without Connection and Upgrade. Body is what the client sends after the switch, and is read only then.
 	Upgrade string
+
+	// Moved, unless nil, hears that the function has read more of Body. Buffers may hide that from its sender for long.
+	Moved func()
 }
 
 // An Answer is what a function answers. abi.ParseHead reads its head.
@@ -57,13 +63,20 @@ type Body interface {
 	// the message must be aborted, so that its receiver cannot take it for whole.
 	Next() ([]byte, error)
 
-	// Trailer is valid once Next has returned io.EOF.
+	// Trailer is valid once Next has returned io.EOF or EarlyEnd.
 	Trailer() []abi.Field
 
 	// Close makes Next fail, also a call that waits. Before io.EOF, it tells the sender that
 	// the reader has left. Any goroutine may call it, at any time, and more than once.
 	Close()
 }
+
+// EarlyEnd is what Next returns, once, if an answer is whole while the function still reads the request. It is an empty piece,
+// and no other is. The call after it waits until the request has ended too, and a Close before then aborts the request.
+func EarlyEnd() ([]byte, error) { return []byte{}, nil }
+
+// IsEarlyEnd takes the results of Next.
+func IsEarlyEnd(piece []byte, err error) bool { return len(piece) == 0 && err == nil }
 
 var (
 	// ErrClosed is from Next after Close.

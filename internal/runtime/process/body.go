@@ -73,6 +73,9 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// fields is the trailer, once the body has ended.
+func (b *bodyReader) fields() http.Header { return b.trailer }
+
 // decode moves the body's own bytes to the front of p, and counts them.
 func (b *bodyReader) decode(p []byte) (n int, err error) {
 	for rest := p; len(rest) > 0 && err == nil; {

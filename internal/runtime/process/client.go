@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +46,7 @@ var errNoLength = errors.New("its body is streamed or looks like HTTP, so it sai
 	"and then the answer had no length and may not be whole; set Content-Length")
 
 var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", unlike those before, so it may be another request's; " +
-	"if the server writes to its sockets by hand, set " + reseed.EchoSwitch + ": off under env")
+	"if the server writes to its sockets by hand, take " + reseed.EchoSwitch + " out of env")
 
 // A client speaks HTTP/1.1 to one server. Unlike package http's, it never lets a
 // server read a request twice, and it knows whether one was sent at all.
@@ -55,7 +54,8 @@ var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", unl
 // Nothing in HTTP/1.1 shows whose answer arrives on a shared connection: a server may take a body that it left
 // unread for a further request, or answer twice. So a request has a random id, a connection is kept only if its
 // answer returned that id, and an answer on a kept connection is passed on only if it does. The agents in
-// package reseed have Node.js and Java servers return it. With others, each request has a connection of its own.
+// package reseed have Node.js and Java servers return it. Even so a handler may hold up or close its connection after
+// it has answered, so each request has one of its own unless the manifest asks for them to be kept.
 //
 // No server may run a request that a body hides, so such a body always gets a connection of its own, and says
 // "Connection: close". The others do not, since on that some servers stop sending chunks, and an
@@ -65,10 +65,10 @@ type client struct {
 	kept          *keepAlive    // nil if requests have no id
 	maxBodyBytes  int64         // of an answer to do
 	skims         bool          // do drops the rest of a longer one, and trailers
+	direct        bool          // somebody reads a whole answer, so it must lack nothing; the node itself takes only the head of an event stream
 	timeout, idle time.Duration // the function's
 	h2c           bool          // it speaks HTTP/2 instead
-	lanes         int
-	hangUps       *hangUps // nil if the server is told of none
+	hangUps       *hangUps      // nil if the server is told of none
 	// readsOneRequest, unless nil, reports whether the server cannot take a body for a request.
 	readsOneRequest func() bool
 	// skipsBodies, unless nil, reports the same of a server that reads further requests. It is relied on only for uploads.
@@ -180,7 +180,7 @@ type transfer struct {
 	client
 	from    wanted
 	written int
-	writing sync.WaitGroup
+	sent    chan struct{}     // closed once no more is written; nil if nothing is written in the background
 	dog     *runtime.Watchdog // nil while both messages may be whole, and the connection's deadline will do
 	upload  *upload           // nil until Body is read
 }
@@ -202,7 +202,7 @@ func (c client) send(ctx context.Context, dst []byte, trip roundTrip) (got reply
 	}()
 	sent := time.Now()
 	x.write()
-	answer, whole, err := x.await(ctx, dst, r)
+	answer, over, err := x.await(ctx, dst, r)
 	switch cut := x.dog.Cause(); {
 	case cut != nil:
 		return reply{}, cut
@@ -226,7 +226,7 @@ func (c client) send(ctx context.Context, dst []byte, trip roundTrip) (got reply
 	case x.reused != nil && !r.echoed:
 		c.kept.end()
 		return reply{}, unanswered{errNotItsAnswer}
-	case !whole:
+	case !over:
 		answer.Body = x.download(r)
 	}
 	keep = r.echoed && r.goesOn && !r.rest.surplus
@@ -239,12 +239,13 @@ func (x *transfer) write() {
 	if x.uploads() {
 		x.watch(time.Until(x.deadline))
 		x.upload = newUpload(x.Request, x.inHead, x.dog)
-		x.writing.Go(x.writeUpload)
+		x.followBacklog()
+		x.sent = inBackground(x.writeUpload)
 		return
 	}
 	_ = x.conn.SetDeadline(x.deadline) // fails only on a closed connection
 	if x.inHead > smallBody {
-		x.writing.Go(func() { _, _ = x.conn.Write(x.text) }) // a server that answers as it reads would otherwise stop both
+		x.sent = inBackground(func() { _, _ = x.conn.Write(x.text) }) // a server that answers as it reads would otherwise stop both
 	} else {
 		x.written, _ = x.conn.Write(x.text)
 	}
@@ -260,6 +261,26 @@ func (x *transfer) writeUpload() {
 	}
 }
 
+func (x *transfer) followBacklog() {
+	if conn, tells := x.conn.(interface{ Backlog() int }); tells {
+		x.dog.Follow(conn.Backlog, x.Moved)
+	}
+}
+
+// sending is what the exchange's end waits for after the answer's, or nil.
+func (x *transfer) sending() <-chan struct{} {
+	if x.open || x.method == http.MethodHead { // finish waits for the first, to write the spoiler
+		return nil
+	}
+	return x.sent
+}
+
+func (x *transfer) awaitWriter() {
+	if x.sent != nil {
+		<-x.sent
+	}
+}
+
 func (x *transfer) watch(timeout time.Duration) {
 	x.dog = runtime.NewWatchdog(timeout, x.idle, func() {
 		if x.open { // finish has yet to write the spoiler
@@ -270,7 +291,7 @@ func (x *transfer) watch(timeout time.Duration) {
 	})
 }
 
-// await reads the answer for as long as it may be whole, and meanwhile passes on a hang-up.
+// await reads the answer for as long as it may be whole, and meanwhile passes on a hang-up. It is not whole while the request goes on.
 func (x *transfer) await(ctx context.Context, dst []byte, r *http1Response) (answer exchange.Answer, whole bool, err error) {
 	began, over, decided := time.Now(), make(chan struct{}), make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
@@ -299,19 +320,31 @@ func (x *transfer) read(dst []byte, r *http1Response) (answer exchange.Answer, w
 		return answer, false, err
 	}
 	if x.whole {
-		answer.Head, err = r.readWhole(dst, x.maxBodyBytes, x.skims)
+		answer.Head, err = x.readWhole(dst, r)
 		return answer, true, err
 	}
 	if x.dog != nil {
 		x.dog.Answered()
 	}
 	if whole, err = r.readBuffered(); err == nil && !whole {
-		whole, err = r.linger(x.conn)
+		whole, err = r.linger(&r.rest, x.conn.SetReadDeadline)
 	}
 	if err != nil {
 		return answer, false, err
 	}
-	return exchange.Answer{Head: r.appendHead(dst, whole), Trailer: trailerOf(r.rest.trailer)}, whole, nil
+	return r.answer(dst, whole, r.rest.fields, x.sending())
+}
+
+func (x *transfer) readWhole(dst []byte, r *http1Response) ([]byte, error) {
+	if r.endless() && !x.direct {
+		r.goesOn, r.unframed = false, false
+		return r.appendHead(dst, true), nil
+	}
+	head, err := r.readWhole(dst, x.maxBodyBytes, x.skims)
+	if err == nil && x.direct && !endsWithin(x.sending(), time.Until(x.deadline)) {
+		return nil, errUnread
+	}
+	return head, err
 }
 
 // download takes over the connection, for the rest of an answer.
@@ -323,7 +356,8 @@ func (x *transfer) download(r *http1Response) *download {
 	}
 	if r.status == http.StatusSwitchingProtocols {
 		x.upload = newUpload(x.Request, 0, x.dog)
-		x.writing.Go(func() {
+		x.followBacklog()
+		x.sent = inBackground(func() {
 			if x.upload.copyTo(x.conn.Write) {
 				_ = x.conn.CloseWrite() // a failure shows in the download
 			}
@@ -331,7 +365,7 @@ func (x *transfer) download(r *http1Response) *download {
 	}
 	rest, goesOn := r.rest, r.echoed && r.goesOn
 	finish := func(whole bool) { x.finish(whole && goesOn && !rest.surplus) }
-	return &download{from: &rest, trailer: &rest.trailer, dog: x.dog, finish: finish}
+	return newDownload(x.dog, &rest, rest.fields, x.sending(), finish)
 }
 
 // finish keeps the connection or closes it, and returns when nothing more of the request will be read.
@@ -341,7 +375,7 @@ func (x *transfer) finish(keep bool) {
 	}
 	if x.open {
 		_ = x.conn.SetWriteDeadline(x.deadline)
-		x.writing.Wait()
+		x.awaitWriter()
 		_ = x.conn.SetDeadline(time.Now().Add(spoilerLimit))
 		_, _ = io.WriteString(x.conn, spoiler)
 	}
@@ -352,7 +386,7 @@ func (x *transfer) finish(keep bool) {
 	x.conn.Close()
 	if x.upload != nil {
 		x.upload.Close()
-		x.writing.Wait()
+		x.awaitWriter()
 	}
 }
 
@@ -390,24 +424,41 @@ func appendRequest(dst []byte, head abi.Request, r exchange.Request, last bool) 
 		dst = append(dst, part...)
 	}
 	for _, f := range head.Header {
-		if !strings.EqualFold(f.Name, "Host") && !strings.EqualFold(f.Name, "Expect") && !hop.Is(f.Name) {
+		if isSent(f, r) {
 			dst = appendField(dst, f.Name, f.Value)
 		}
 	}
 	if last {
 		dst = appendField(dst, "Connection", "close")
 	}
-	switch {
+	switch length := lengthOf(head, r); {
 	case r.Upgrade != "":
 		dst = appendField(appendField(dst, "Connection", "Upgrade"), "Upgrade", r.Upgrade)
 	case r.Body != nil && r.Length == exchange.UnknownLength:
 		return appendChunk(append(dst, "Transfer-Encoding: chunked\r\n\r\n"...), head.Body)
-	case r.Body != nil:
-		dst = appendLength(dst, max(r.Length, int64(len(head.Body))))
-	case len(head.Body) > 0 || head.Method != http.MethodGet && head.Method != http.MethodHead:
-		dst = appendLength(dst, int64(len(head.Body)))
+	case length != exchange.UnknownLength:
+		dst = appendLength(dst, length)
 	}
 	return append(append(dst, "\r\n"...), head.Body...)
+}
+
+// isSent reports whether a field of a request's head goes to the server.
+func isSent(f abi.Field, r exchange.Request) bool {
+	if strings.EqualFold(f.Name, "Trailer") { // some servers drop a trailer that was not announced
+		return r.Body != nil && r.Length == exchange.UnknownLength
+	}
+	return !strings.EqualFold(f.Name, "Host") && !strings.EqualFold(f.Name, "Expect") && !hop.Is(f.Name)
+}
+
+// lengthOf returns what a request states to the server, or exchange.UnknownLength if it states none.
+func lengthOf(head abi.Request, r exchange.Request) int64 {
+	switch {
+	case r.Body != nil && r.Length != exchange.UnknownLength:
+		return max(r.Length, int64(len(head.Body)))
+	case r.Body != nil, len(head.Body) == 0 && (head.Method == http.MethodGet || head.Method == http.MethodHead):
+		return exchange.UnknownLength
+	}
+	return int64(len(head.Body))
 }
 
 func appendLength(dst []byte, length int64) []byte {

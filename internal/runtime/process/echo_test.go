@@ -63,6 +63,7 @@ func inNode(t *testing.T, source string) (manifest.Function, []byte) {
 	processtest.Need(t, "shop-node")
 	fn, artifact := processtest.Unruly(t)
 	fn.Command, fn.WarmupRequests = []string{"node", "-e", source}, 20
+	fn.Env[reseed.EchoSwitch] = "on"
 	return fn, artifact
 }
 
@@ -78,6 +79,7 @@ func inJava(t *testing.T, main, servlets string, jars ...string) (manifest.Funct
 	classPath := "/usr/share/java/" + strings.Join(jars, ".jar:/usr/share/java/") + ".jar"
 	fn.Command = []string{"sh", "-c", `printenv SOURCE >/tmp/Main.java; exec java -cp ` + classPath + ` /tmp/Main.java`}
 	fn.WarmupRequests, fn.MemoryLimitBytes = 20, 1<<30
+	fn.Env[reseed.EchoSwitch] = "on"
 	return fn, artifact
 }
 

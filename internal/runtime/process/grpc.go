@@ -15,16 +15,16 @@ import (
 )
 
 // adoptGRPCStatus makes the whole answer to a gRPC call one that the checks of a deploy and of a start can judge.
-func (r *response) adoptGRPCStatus(answer *http.Response) {
+func (r *response) adoptGRPCStatus(uri string, trailer http.Header) {
 	if r.status != http.StatusOK {
 		return
 	}
-	field := func(name string) string { return cmp.Or(answer.Trailer.Get(name), answer.Header.Get(name)) }
+	field := func(name string) string { return cmp.Or(trailer.Get(name), r.header.Get(name)) }
 	code := codes.Unknown
 	if number, err := strconv.ParseUint(field("Grpc-Status"), 10, 32); err == nil {
 		code = codes.Code(number)
 	}
-	switch isCheck := answer.Request.URL.Opaque == manifest.GRPCHealthCheck; {
+	switch isCheck := uri == manifest.GRPCHealthCheck; {
 	case isCheck && code == codes.Unimplemented: // a server with no health service is ready once it answers
 	case isCheck && code == codes.OK && !saysServing(r.body):
 		r.status, r.body = http.StatusServiceUnavailable, []byte("gRPC's health check did not say SERVING")

@@ -6,226 +6,231 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/url"
+	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/runtime/process/h2c"
 	"github.com/forktree/forktree/internal/sys/hop"
 )
 
-// This file speaks HTTP/2 in the clear, by package http. Every frame names its request, so none of the guards of HTTP/1.1 is needed.
+// This file speaks HTTP/2 in the clear. Every frame names its request, so none of the guards of HTTP/1.1 is needed.
 
-// noLimit stands for a zero deadline.
-const noLimit = 366 * 24 * time.Hour
+const (
+	// noLimit stands for a zero deadline.
+	noLimit = 366 * 24 * time.Hour
+	// mostOffers is how often a server may refuse a request. All but the first are on new connections.
+	mostOffers = 4
+)
+
+var errRefusedOften = fmt.Errorf("%w: %v", runtime.ErrOccupied, h2c.ErrRefused)
+
+// An h2cTransfer is an exchange under way. It takes a further stream only if the server has refused the last.
+type h2cTransfer struct {
+	client
+	terms
+	asked abi.Request // its Body is a copy, which may be sent after the answer's head has been passed on
+	head  []hpack.HeaderField
+	dog   *runtime.Watchdog
+	rest  *replay // nil if the request is whole
+
+	stream atomic.Pointer[h2c.Stream]
+	sent   chan struct{} // closed once nothing more is written to that
+	grpc   bool          // by the answer
+}
 
 // exchangeH2C is client.exchange. A request whose client hangs up is reset.
 func (c client) exchangeH2C(ctx context.Context, dst []byte, request exchange.Request, t terms) (reply, error) {
 	asked, err := abi.ParseRequest(request.Head)
-	target, targetErr := targetOf(asked.URI)
-	if err != nil || targetErr != nil || !fitsOnLines(asked) {
+	if err != nil || !fitsOnLines(asked) {
 		return unwritable(dst), nil
 	}
-	timeout := noLimit
-	if !t.deadline.IsZero() {
-		timeout = time.Until(t.deadline)
+	if ctx.Err() != nil {
+		return reply{}, errHungUp
 	}
-	stream, reset := context.WithCancel(context.Background())
-	dog := runtime.NewWatchdog(timeout, c.idle, reset)
-	defer context.AfterFunc(ctx, func() { dog.Cut(errHungUp) })()
+	x := c.newH2CTransfer(asked, request, t)
+	defer context.AfterFunc(ctx, func() { x.dog.Cut(errHungUp) })()
 
-	body := &h2cBody{unread: asked.Body}
-	out := newH2CRequest(stream, asked, target)
-	if request.Body != nil && request.Upgrade == "" {
-		body.rest, body.trailer = newUpload(request, len(asked.Body), dog), http.Header{}
-		out.Body, out.GetBody, out.ContentLength, out.Trailer = body, nil, request.Length, body.trailer
-	}
-	session, release := c.kept.session(c)
-	answer, err := session.RoundTrip(out)
-	finish := func(bool) {
-		dog.Stop()
-		body.Close()
-		if answer != nil {
-			answer.Body.Close()
-		}
-		reset()
-		release()
-	}
 	var got reply
+	head, err := x.offer(c.kept.h2cPool())
 	if err == nil {
-		got, err = c.readH2C(dst, answer, t, &download{trailer: &answer.Trailer, dog: dog, finish: finish})
+		got, err = x.read(dst, head)
 	}
 	if got.Body != nil {
 		return got, nil
 	}
-	finish(false)
-	if err == nil || errors.Is(err, runtime.ErrNotStarted) {
+	x.finish(false)
+	switch cut := x.dog.Cause(); {
+	case err == nil, errors.Is(err, runtime.ErrNotStarted):
 		return got, err
+	case cut != nil:
+		return reply{}, cut
+	case err == h2c.ErrRefused:
+		return reply{}, errRefusedOften
 	}
-	return reply{}, cmp.Or[error](dog.Cause(), unanswered{err})
+	return reply{}, unanswered{err}
 }
 
-// targetOf leaves the path as the client has spelt it, where package http allows that.
-func targetOf(uri string) (*url.URL, error) {
-	if strings.HasPrefix(uri, "//") {
-		return url.Parse("http://server" + uri)
+func (c client) newH2CTransfer(asked abi.Request, request exchange.Request, t terms) *h2cTransfer {
+	timeout := noLimit
+	if !t.deadline.IsZero() {
+		timeout = time.Until(t.deadline)
 	}
-	return &url.URL{Scheme: "http", Host: "server", Opaque: uri}, nil
+	asked.Body = bytes.Clone(asked.Body)
+	x := &h2cTransfer{client: c, terms: t, asked: asked, head: h2cHead(asked, request)}
+	x.dog = runtime.NewWatchdog(timeout, c.idle, func() {
+		if s := x.stream.Load(); s != nil {
+			s.Interrupt()
+		}
+	})
+	if request.Body != nil {
+		x.rest = &replay{upload: newUpload(request, len(asked.Body), x.dog)}
+		x.dog.Follow(func() int {
+			if s := x.stream.Load(); s != nil {
+				return s.Backlog()
+			}
+			return 0
+		}, request.Moved)
+	}
+	return x
 }
 
-// newH2CRequest makes one that is whole. Package http sends it again only if the server says that it has not begun with it.
-func newH2CRequest(ctx context.Context, asked abi.Request, target *url.URL) *http.Request {
-	header := abi.HTTPHeader(asked.Header)
-	for name := range header {
-		if hop.Is(name) || name == "Host" || name == "Expect" {
-			delete(header, name)
+func h2cHead(asked abi.Request, request exchange.Request) []hpack.HeaderField {
+	head := []hpack.HeaderField{
+		{Name: ":method", Value: asked.Method}, {Name: ":scheme", Value: "http"},
+		{Name: ":authority", Value: cmp.Or(asked.Host, "function")}, {Name: ":path", Value: asked.URI}, {Name: "te", Value: "trailers"},
+	}
+	for _, f := range asked.Header {
+		if isSent(f, request) {
+			head = append(head, h2cField(f))
 		}
 	}
-	header.Set("Te", "trailers")
-	if header["User-Agent"] == nil {
-		header.Set("User-Agent", "") // so that package http adds none
+	if length := lengthOf(asked, request); length != exchange.UnknownLength {
+		head = append(head, hpack.HeaderField{Name: "content-length", Value: strconv.FormatInt(length, 10)})
 	}
-	r := &http.Request{Method: asked.Method, URL: target, Host: cmp.Or(asked.Host, "function"), Header: header}
-	if len(asked.Body) > 0 {
-		own := bytes.Clone(asked.Body) // package http may read it after the exchange is over
-		r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(own)), nil }
-		r.Body, _ = r.GetBody()
-		r.ContentLength = int64(len(own))
-	}
-	return r.WithContext(ctx)
+	return head
 }
 
-// readH2C makes rest the answer's Body, unless the answer is soon whole.
-func (c client) readH2C(dst []byte, answer *http.Response, t terms, rest *download) (reply, error) {
-	r, err := newResponse(answer, answer.Request.Method, nil)
+func h2cField(f abi.Field) hpack.HeaderField {
+	return hpack.HeaderField{Name: strings.ToLower(f.Name), Value: strings.Trim(f.Value, " \t")}
+}
+
+// offer begins to send the request, and returns the answer's head.
+func (x *h2cTransfer) offer(pool *h2c.Pool) (*http.Response, error) {
+	for s, offers := pool.Reuse(), 1; ; s, offers = nil, offers+1 {
+		if s == nil {
+			conn, err := x.dial(x.deadline)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+			}
+			s = pool.Open(conn)
+		}
+		x.stream.Store(s)
+		if x.dog.Cause() != nil {
+			s.Interrupt()
+		}
+		x.sent = inBackground(func() { x.write(s) })
+		head, err := s.ReadHead()
+		if err != h2c.ErrRefused {
+			return head, err
+		}
+		s.Interrupt()
+		<-x.sent
+		if offers == mostOffers || x.rest != nil && x.rest.forgotten {
+			return nil, err
+		}
+		x.stream.Swap(nil).Close(http2.ErrCodeCancel)
+	}
+}
+
+// write ends the request only if it is whole.
+func (x *h2cTransfer) write(s *h2c.Stream) {
+	whole, first := x.rest == nil, x.asked.Body
+	if whole && len(first) == 0 {
+		s.WriteHead(x.head, true)
+		return
+	}
+	if !s.WriteHead(x.head, false) || !s.WriteBody(first, whole) || whole || !x.rest.copyTo(s) {
+		return
+	}
+	var trailer []hpack.HeaderField
+	for _, f := range x.rest.upload.Trailer() {
+		if fitsOnALine(f) && !hop.Is(f.Name) {
+			trailer = append(trailer, h2cField(f))
+		}
+	}
+	s.WriteEnd(trailer)
+}
+
+// read returns an answer that has a Body, unless both halves of the exchange are soon over.
+func (x *h2cTransfer) read(dst []byte, head *http.Response) (reply, error) {
+	r, err := newResponse(head, x.asked.Method, nil)
 	if err != nil {
 		return reply{}, err
 	}
-	if t.whole {
-		return c.readWholeH2C(dst, r, answer)
+	s, sent := x.stream.Load(), x.sent
+	if x.grpc = r.isGRPC(); x.grpc || x.asked.Method == http.MethodHead { // gRPC's status ends a call both ways
+		sent = nil
 	}
-	rest.dog.Answered()
-	patience := time.NewTimer(r.patience())
-	defer patience.Stop()
-	from := &impatientReader{from: answer.Body, giveUp: patience.C}
-	for err == nil && int64(len(r.body)) <= r.mostLingered() && r.patience() > 0 {
-		err = r.readMore(from)
-	}
-	switch err {
-	case io.EOF:
-		return reply{Answer: exchange.Answer{Head: r.appendHead(dst, true), Trailer: trailerOf(answer.Trailer)}}, nil
-	case nil, errGaveUp:
-		from.giveUp, rest.from = nil, from
-		return reply{Answer: exchange.Answer{Head: r.appendHead(dst, false), Body: rest}}, nil
-	}
-	return reply{}, fmt.Errorf("reading its response: %w", err)
-}
-
-// readWholeH2C is for the node's own requests, which go by the status. So that of a gRPC call takes the place of HTTP's.
-func (c client) readWholeH2C(dst []byte, r response, answer *http.Response) (_ reply, err error) {
-	for err == nil && int64(len(r.body)) <= c.maxBodyBytes && !r.endless() {
-		err = r.readMore(answer.Body)
-	}
-	if err != nil && err != io.EOF {
-		return reply{}, fmt.Errorf("reading its response: %w", err)
-	}
-	if err == io.EOF && abi.IsGRPC(r.header.Get("Content-Type")) {
-		r.adoptGRPCStatus(answer)
-	}
-	return reply{Answer: exchange.Answer{Head: r.appendHead(dst, true)}}, nil
-}
-
-var errGaveUp = errors.New("the read took too long")
-
-// An impatientReader gives a deadline to a reader that has none. A read that it has given up on goes on, for the next to take.
-type impatientReader struct {
-	from   io.Reader
-	giveUp <-chan time.Time // nil is never
-
-	pending chan struct{} // closed when the read is over; nil if there is none
-	unread  []byte
-	err     error
-}
-
-func (r *impatientReader) Read(p []byte) (int, error) {
-	if r.pending == nil && r.giveUp == nil {
-		return r.from.Read(p)
-	}
-	if r.pending == nil {
-		r.pending = make(chan struct{})
-		go func(place []byte) {
-			n, err := r.from.Read(place)
-			r.unread, r.err = place[:n], err
-			close(r.pending)
-		}(make([]byte, min(len(p), exchange.PieceBytes)))
-	}
-	select {
-	case <-r.pending:
-	case <-r.giveUp:
-		return 0, errGaveUp
-	}
-	n := copy(p, r.unread)
-	if r.unread = r.unread[n:]; len(r.unread) > 0 {
-		return n, nil
-	}
-	r.pending, r.unread = nil, nil
-	return n, r.err
-}
-
-// An h2cBody is a request's body as package http reads it. One that was never read leaves the rest as it is.
-type h2cBody struct {
-	rest    *upload
-	trailer http.Header
-
-	reading sync.Mutex // guards unread
-	unread  []byte
-
-	mu            sync.Mutex // guards the rest
-	begun, closed bool
-}
-
-func (b *h2cBody) Read(p []byte) (_ int, err error) {
-	b.reading.Lock()
-	defer b.reading.Unlock()
-	if !b.begin() {
-		return 0, exchange.ErrClosed
-	}
-	if len(b.unread) == 0 {
-		b.unread, err = b.rest.Next()
-	}
-	if err == io.EOF {
-		for _, f := range b.rest.Trailer() {
-			b.trailer.Add(f.Name, f.Value)
+	if x.whole {
+		if err := x.readWhole(&r, s, sent); err != nil {
+			return reply{}, err
 		}
+		return reply{Answer: exchange.Answer{Head: r.appendHead(dst, true)}}, nil
 	}
-	n := copy(p, b.unread)
-	b.unread = b.unread[n:]
-	return n, err
+	x.dog.Answered()
+	whole, err := r.linger(s, s.SetReadDeadline)
+	if err != nil {
+		return reply{}, err
+	}
+	answer, over, err := r.answer(dst, whole, s.Trailer, sent)
+	if err == nil && !over {
+		_ = s.SetReadDeadline(time.Time{}) // which cannot fail
+		answer.Body = newDownload(x.dog, s, s.Trailer, sent, x.finish)
+	}
+	return reply{Answer: answer}, err
 }
 
-func (b *h2cBody) begin() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.begun = b.begun || !b.closed
-	return !b.closed
-}
-
-// Close returns once nothing is reading.
-func (b *h2cBody) Close() error {
-	b.mu.Lock()
-	begun := b.begun
-	b.closed = true
-	b.mu.Unlock()
-	if begun {
-		b.rest.Close()
+// readWhole is for requests that are judged by their status. So that of a gRPC call takes the place of HTTP's.
+func (x *h2cTransfer) readWhole(r *response, s *h2c.Stream, sent <-chan struct{}) error {
+	if r.endless() && !x.direct {
+		return nil
 	}
-	b.reading.Lock()
-	defer b.reading.Unlock()
-	b.unread = nil
+	if err := r.readAll(s, x.maxBodyBytes, x.skims); err != nil {
+		return err
+	}
+	if x.direct && (!endsWithin(sent, time.Until(x.deadline)) || x.dog.Cause() != nil) {
+		return errUnread
+	}
+	if x.grpc {
+		r.adoptGRPCStatus(x.asked.URI, s.Trailer())
+	} else if len(s.Trailer()) > 0 && x.direct {
+		return errTrailers
+	}
 	return nil
+}
+
+// finish returns when nothing more of the request will be read.
+func (x *h2cTransfer) finish(bool) {
+	x.dog.Stop()
+	if s := x.stream.Swap(nil); s != nil {
+		s.Interrupt()
+		<-x.sent
+		code := http2.ErrCodeCancel
+		if s.Answered() && !x.grpc {
+			code = http2.ErrCodeInternal // once it has answered, Node.js takes CANCEL for the body's end
+		}
+		s.Close(code)
+	}
+	if x.rest != nil {
+		x.rest.close()
+	}
 }

@@ -39,7 +39,7 @@ type instance struct {
 	kept    *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
 	isPHP   atomic.Pointer[bool] // see readsOneRequest
 	isNode  atomic.Pointer[bool] // see Probe
-	isJava  atomic.Pointer[bool] // see skipsBodies
+	skips   atomic.Pointer[bool] // see skipsBodies
 	calls   *egress.Session
 	caller  *calls.Caller // nil if it calls no function
 	missed  atomic.Int64  // requests in a row that it left unanswered
@@ -76,10 +76,11 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), dial: func(deadline time.Time) (connection, error) {
 		return in.cell.Dial(fn.Port, deadline)
 	}}
-	in.client.timeout, in.client.idle, in.client.h2c, in.client.lanes = fn.Timeout, fn.IdleTimeout, fn.SpeaksH2C(), fn.Lanes()
+	in.client.timeout, in.client.idle, in.client.h2c = fn.Timeout, fn.IdleTimeout, fn.SpeaksH2C()
 	in.client.readsOneRequest, in.client.skims = in.readsOneRequest, !fn.LimitsBodies()
 	in.client.skipsBodies = in.skipsBodies
-	in.kept = &keepAlive{now: time.Now, ended: fn.Env[reseed.EchoSwitch] == "off"}
+	in.kept = &keepAlive{now: time.Now, ended: fn.Env[reseed.EchoSwitch] != "on"}
+	in.kept.h2c.MostIdle = fn.Lanes() + spareConns
 	return in
 }
 
@@ -153,7 +154,8 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 	}
 	deadline := time.Now().Add(in.fn.Timeout)
 	c := in.client
-	c.kept, c.skims = in.kept, c.skims && whole && abi.IsSample(request.Head)
+	c.kept, c.direct = in.kept, whole && !abi.IsSample(request.Head)
+	c.skims = c.skims && whole && !c.direct
 	got, err := c.exchange(ctx, dst, request, terms{deadline, whole})
 	if got.Body != nil {
 		open.StopClock()
@@ -187,7 +189,13 @@ func (b *judgedBody) Next() ([]byte, error) {
 	if b.end != nil {
 		return nil, b.end
 	}
-	switch piece, err := b.Body.Next(); err {
+	piece, err := b.Body.Next()
+	if exchange.IsEarlyEnd(piece, err) && b.unframed {
+		if b.end, b.unframed = b.in.judge(nil, true, time.Now().Add(b.in.fn.Timeout)), false; b.end != nil {
+			return nil, b.end
+		}
+	}
+	switch err {
 	case nil, exchange.ErrClosed:
 		return piece, err
 	case io.EOF:
@@ -211,7 +219,7 @@ func (b *judgedBody) Close() {
 // whole. It stops an instance that is of no more use. A server has until the deadline to show that it lives.
 func (in *instance) judge(err error, unframed bool, deadline time.Time) error {
 	err = in.examine(err, unframed, deadline)
-	if err == nil || runtime.CostsOneRequest(err) {
+	if err == nil || err == errRefusedOften || runtime.CostsOneRequest(err) {
 		return err
 	}
 	if errors.Is(err, runtime.ErrCrashed) && in.cell.Err() == nil {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/forktree/forktree/internal/runtime/process/h2c"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	ageLimit = time.Second
 	// Once a server has spoilt a kept connection, none is kept for a while. That time doubles whenever it does so again.
 	firstSuspension, longestSuspension = 250 * time.Millisecond, time.Minute
+	// spareConns are kept to an h2c server beyond one for each lane, since a gRPC call may leave its lane before it ends.
+	spareConns = 8
 )
 
 // A reusable connection can tell what its other end has done meanwhile. See jail.Conn.
@@ -50,6 +54,7 @@ func (k keptConn) expired(now time.Time) bool {
 // keepAlive holds the idle connections to one server. It never has more than there have been requests at once.
 type keepAlive struct {
 	now func() time.Time
+	h2c h2c.Pool // in place of the rest, if the server speaks HTTP/2
 
 	mu         sync.Mutex // guards the rest
 	idle       []keptConn // the last used is last
@@ -58,9 +63,6 @@ type keepAlive struct {
 	ended      bool
 	resumes    time.Time
 	suspension time.Duration
-
-	sessions []*session // in place of idle, if the server speaks HTTP/2
-	turn     int
 }
 
 // take returns a connection on which nothing has happened since its last answer, if there is one.
@@ -153,8 +155,16 @@ func (k *keepAlive) end() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.ended = true
-	k.closeSessions()
+	k.h2c.Close()
 	k.closeIf(anyConn)
+}
+
+// h2cPool returns one that keeps nothing if k is nil.
+func (k *keepAlive) h2cPool() *h2c.Pool {
+	if k == nil {
+		return new(h2c.Pool)
+	}
+	return &k.h2c
 }
 
 // closeIdle makes the next request open a connection.

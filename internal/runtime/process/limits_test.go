@@ -149,8 +149,7 @@ func TestGRPCHealthCheckMustSayServing(t *testing.T) {
 		want          int
 	}{{"0", "\x08\x01", 200}, {"0", "\x08\x02", 503}, {"0", "", 503}, {"12", "", 200}, {"14", "", 503}, {"", "\x08\x01", 500}} {
 		r := response{status: http.StatusOK, body: append([]byte{0, 0, 0, 0, byte(len(c.message))}, c.message...)}
-		target, _ := targetOf(manifest.GRPCHealthCheck)
-		r.adoptGRPCStatus(&http.Response{Request: &http.Request{URL: target}, Trailer: http.Header{"Grpc-Status": {c.code}}})
+		r.adoptGRPCStatus(manifest.GRPCHealthCheck, http.Header{"Grpc-Status": {c.code}})
 		if r.status != c.want {
 			t.Errorf("%+v gave %d", c, r.status)
 		}

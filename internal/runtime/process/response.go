@@ -77,6 +77,8 @@ func (r *response) endless() bool {
 	return r.status == http.StatusSwitchingProtocols || abi.IsEventStream(r.header.Get("Content-Type"))
 }
 
+func (r *response) isGRPC() bool { return abi.IsGRPC(r.header.Get("Content-Type")) }
+
 // readMore reads once, and adds that to the body.
 func (r *response) readMore(from io.Reader) error {
 	room := int64(leastRoom)
@@ -97,8 +99,25 @@ func (r *response) appendHead(dst []byte, whole bool) []byte {
 	return abi.AppendResponse(dst, r.status, r.header, r.body)
 }
 
+// answer encodes all that has been read. Unless the exchange is over, the caller must give it a Body.
+// sent is as in download. The trailer is asked for only if the answer is whole.
+func (r *response) answer(dst []byte, whole bool, trailer func() http.Header, sent <-chan struct{}) (_ exchange.Answer, over bool, _ error) {
+	if !whole {
+		return exchange.Answer{Head: r.appendHead(dst, false)}, false, nil
+	}
+	fields, err := trailerOf(trailer())
+	if err != nil || endsWithin(sent, statedPatience) {
+		return exchange.Answer{Head: r.appendHead(dst, true), Trailer: fields}, true, err
+	}
+	r.length = exchange.UnknownLength
+	if len(fields) == 0 {
+		r.length = int64(len(r.body))
+	}
+	return exchange.Answer{Head: r.appendHead(dst, false)}, false, nil
+}
+
 // trailerOf returns the fields that are passed on.
-func trailerOf(trailer http.Header) (fields []abi.Field) {
+func trailerOf(trailer http.Header) (fields []abi.Field, _ error) {
 	for name, values := range trailer {
 		for _, value := range values {
 			if !hop.Is(name) {
@@ -106,7 +125,10 @@ func trailerOf(trailer http.Header) (fields []abi.Field) {
 			}
 		}
 	}
-	return fields
+	if len(fields) > abi.MaxFields {
+		return nil, fmt.Errorf("a trailer of %d fields cannot be passed on", len(fields))
+	}
+	return fields, nil
 }
 
 // An http1Response is being read from a connection.
@@ -176,9 +198,9 @@ func (r *http1Response) readBuffered() (whole bool, err error) {
 }
 
 // readUpTo reads until the body is whole, or longer than limit.
-func (r *http1Response) readUpTo(limit int64) (whole bool, err error) {
+func (r *response) readUpTo(from io.Reader, limit int64) (whole bool, err error) {
 	for err == nil && int64(len(r.body)) <= limit {
-		err = r.readMore(&r.rest)
+		err = r.readMore(from)
 	}
 	if err != nil && err != io.EOF {
 		return false, fmt.Errorf("reading its response: %w", err)
@@ -187,13 +209,13 @@ func (r *http1Response) readUpTo(limit int64) (whole bool, err error) {
 }
 
 // linger reads on for as long as the answer may soon be whole.
-func (r *http1Response) linger(conn connection) (whole bool, err error) {
+func (r *response) linger(from io.Reader, setDeadline func(time.Time) error) (whole bool, err error) {
 	patience := r.patience()
 	if patience == 0 {
 		return false, nil
 	}
-	_ = conn.SetReadDeadline(time.Now().Add(patience)) // fails only on a closed connection
-	if whole, err = r.readUpTo(r.mostLingered()); errors.Is(err, os.ErrDeadlineExceeded) {
+	_ = setDeadline(time.Now().Add(patience)) // fails only on a closed connection
+	if whole, err = r.readUpTo(from, r.mostLingered()); errors.Is(err, os.ErrDeadlineExceeded) {
 		return false, nil
 	}
 	return whole, err
@@ -209,25 +231,32 @@ func errTooLong(limit int64) error {
 // errTrailers is for a caller that could only drop them. One may say that the body is not to be trusted.
 var errTrailers = errors.New("the response has trailers, which cannot be passed on")
 
-// readWhole is for a caller that takes no stream. Of an event stream it gets only the head.
-func (r *http1Response) readWhole(dst []byte, limit int64, skims bool) ([]byte, error) {
-	if r.endless() {
-		r.goesOn, r.unframed = false, false
-		return r.appendHead(dst, true), nil
+var errUnread = errors.New("the server answered, and then neither read nor refused the rest of the request")
+
+// readAll reads to the body's end. If it skims, it drops what is beyond the limit.
+func (r *response) readAll(from io.Reader, limit int64, skims bool) error {
+	_, err := r.readUpTo(from, limit)
+	if err != nil || int64(len(r.body)) <= limit {
+		return err
 	}
+	if !skims {
+		return errTooLong(limit)
+	}
+	_, err = io.Copy(io.Discard, from) // so that the handler runs to its end
+	return err
+}
+
+// readWhole is for a caller that takes no stream.
+func (r *http1Response) readWhole(dst []byte, limit int64, skims bool) ([]byte, error) {
 	_, err := r.readBuffered()
 	if err == nil {
-		_, err = r.readUpTo(limit)
+		err = r.readAll(&r.rest, limit, skims)
 	}
 	switch {
 	case err != nil:
 		return nil, err
-	case int64(len(r.body)) > limit && skims:
-		_, err = io.Copy(io.Discard, &r.rest) // so that the handler runs to its end
-	case int64(len(r.body)) > limit:
-		return nil, errTooLong(limit)
 	case len(r.rest.trailer) > 0 && !skims:
 		return nil, errTrailers
 	}
-	return r.appendHead(dst, true), err
+	return r.appendHead(dst, true), nil
 }

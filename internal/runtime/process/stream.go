@@ -9,11 +9,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/sys/hop"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // This file carries the bodies that follow their heads.
@@ -113,32 +115,83 @@ func fitsOnALine(f abi.Field) bool {
 	return !strings.ContainsAny(f.Name, ": \t\r\n") && !strings.ContainsAny(f.Value, "\r\n")
 }
 
-// A download is the rest of an answer's body. Its errors are those of client.exchange, or exchange.ErrClosed.
+// inBackground returns a channel that is closed once the work is done.
+func inBackground(work func()) chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	return done
+}
+
+// endsWithin waits for work in the background. A nil channel stands for none.
+func endsWithin(done <-chan struct{}, patience time.Duration) bool {
+	if done == nil {
+		return true
+	}
+	select {
+	case <-done:
+		return true
+	case <-time.After(patience):
+		return poll.Closed(done)
+	}
+}
+
+// A download is the rest of an exchange in either protocol, once the answer's head has been passed on.
+// It ends when both halves have. Its errors are those of client.exchange, or exchange.ErrClosed.
 type download struct {
 	from    io.Reader
-	trailer *http.Header // is filled in by the end of from
+	trailer func() http.Header // is valid at the end of from
+	sent    <-chan struct{}    // closed once the server has all of the request, or takes no more; it may be nil
 	dog     *runtime.Watchdog
 	finish  func(whole bool) // lets go of the connection and the upload
 
 	buffer   exchange.Buffer
+	fields   []abi.Field // of the trailer
+	early    bool        // the answer has ended before the request
 	finished sync.Once
 }
 
-func (d *download) Next() ([]byte, error) {
-	piece, err := d.buffer.Next(d.from)
-	if err == nil && d.dog.Cause() == nil {
-		d.dog.Answered()
-		return piece, nil
-	}
-	uncut := d.dog.Stop()
-	d.finished.Do(func() { d.finish(uncut && err == io.EOF) })
-	if err != io.EOF {
-		err = unanswered{fmt.Errorf("reading its response: %w", err)}
-	}
-	return nil, cmp.Or(d.dog.Cause(), err)
+func newDownload(dog *runtime.Watchdog, from io.Reader, trailer func() http.Header, sent <-chan struct{}, finish func(bool)) *download {
+	dog.AwaitReader()
+	return &download{from: from, trailer: trailer, sent: sent, dog: dog, finish: finish}
 }
 
-func (d *download) Trailer() []abi.Field { return trailerOf(*d.trailer) }
+func (d *download) Next() ([]byte, error) {
+	d.dog.Answered()
+	if d.early {
+		select {
+		case <-d.sent:
+		case <-d.dog.Done():
+		}
+		return nil, d.end(io.EOF)
+	}
+	piece, err := d.buffer.Next(d.from)
+	if err == nil && d.dog.Cause() == nil {
+		d.dog.AwaitReader()
+		return piece, nil
+	}
+	if err != io.EOF {
+		return nil, d.end(unanswered{fmt.Errorf("reading its response: %w", err)})
+	}
+	if d.fields, err = trailerOf(d.trailer()); err != nil {
+		return nil, d.end(unanswered{err})
+	}
+	if d.early = d.sent != nil && (!poll.Closed(d.sent) || d.dog.Cause() == errHungUp); d.early {
+		return exchange.EarlyEnd()
+	}
+	return nil, d.end(io.EOF)
+}
+
+// end returns why the exchange was cut, or else err.
+func (d *download) end(err error) error {
+	uncut := d.dog.Stop()
+	d.finished.Do(func() { d.finish(uncut && err == io.EOF) })
+	return cmp.Or(d.dog.Cause(), err)
+}
+
+func (d *download) Trailer() []abi.Field { return d.fields }
 
 func (d *download) Close() {
 	d.dog.Cut(exchange.ErrClosed)

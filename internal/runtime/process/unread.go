@@ -63,14 +63,14 @@ type framing struct {
 // has answered so far cannot show it, since its next handler may have other habits.
 func (in *instance) readsOneRequest() bool { return in.workersAre(&in.isPHP, isPHPsOwnServer) }
 
-// skipsBodies reports whether the server is Jetty, Tomcat or the JDK's, with no proxy before it. Those pass over what a handler
-// leaves unread. If it were told that the connection ends, Jetty would not frame its answer.
+// skipsBodies reports whether the server is Node.js's, Jetty, Tomcat or the JDK's, with no proxy before it. Those pass over what a handler
+// leaves unread. If it were told that the connection ends, Jetty would not frame its answer, and Node.js would not read on after its own.
 func (in *instance) skipsBodies() bool {
-	return in.kept.serverEchoes() && in.workersAre(&in.isJava, runs("java"))
+	return in.kept.serverEchoes() && in.workersAre(&in.skips, runs("java", "node"))
 }
 
-func runs(program string) func(argv []string) bool {
-	return func(argv []string) bool { return path.Base(argv[0]) == program }
+func runs(programs ...string) func(argv []string) bool {
+	return func(argv []string) bool { return slices.Contains(programs, path.Base(argv[0])) }
 }
 
 // workersAre reports whether the command of each process that holds the port passes a test, and remembers that.

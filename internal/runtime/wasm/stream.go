@@ -81,14 +81,14 @@ type stream struct {
 
 	leaving sync.Once
 	left    chan struct{}
-	over    <-chan struct{}
+	over    chan struct{} // closed once it has been left, and its handler has returned
 }
 
 // newStream takes a request that has its first part, and appends that to dst.
 func (in *instance) newStream(r *request, dst []byte) (exchange.Answer, error) {
-	s := &stream{in: in, r: r, left: make(chan struct{})}
+	s := &stream{in: in, r: r, left: make(chan struct{}), over: make(chan struct{})}
 	s.dog = runtime.NewWatchdog(in.fn.IdleTimeout, in.fn.IdleTimeout, s.leave)
-	s.dog.Answered()
+	s.dog.AwaitReader()
 	if _, err := abi.ParseResponse(r.head); err != nil {
 		s.Close()
 		<-s.over
@@ -100,6 +100,7 @@ func (in *instance) newStream(r *request, dst []byte) (exchange.Answer, error) {
 
 func (s *stream) Next() ([]byte, error) {
 	if len(s.unread) == 0 && s.end == nil {
+		s.dog.Answered()
 		s.receive()
 	}
 	if s.in.imageLost() { // the guest may have read zeros in place of its pages
@@ -108,7 +109,7 @@ func (s *stream) Next() ([]byte, error) {
 	if cut := s.dog.Cause(); cut != nil || len(s.unread) == 0 {
 		return nil, cmp.Or(cut, s.end)
 	}
-	s.dog.Answered()
+	s.dog.AwaitReader()
 	piece := s.unread[:min(len(s.unread), exchange.PieceBytes)]
 	s.unread = s.unread[len(piece):]
 	return piece, nil
@@ -138,19 +139,23 @@ func (s *stream) Close() {
 // leave treats a handler that has yet to return as one that has run past its timeout.
 func (s *stream) leave() {
 	s.leaving.Do(func() {
-		s.over = s.r.done
+		var returned <-chan struct{} = s.r.done
 		if s.in.line.abandon(s.r) {
-			s.over = s.in.awaitLateAnswer(s.r, s.in.fn.Grace+s.in.fn.StreamGrace).Over // it may notice only at its next write
+			returned = s.in.awaitLateAnswer(s.r, s.in.fn.Grace+s.in.fn.StreamGrace).Over // it may notice only at its next write
 		}
 		close(s.left)
+		go func() {
+			<-returned
+			close(s.over)
+		}()
 	})
 }
 
 // Over implements runtime.HandledBody.
 func (s *stream) Over() <-chan struct{} { return s.over }
 
-// gather makes an answer whole by the deadline, and returns once its handler has. It keeps only the head
-// of an event stream, and of a sample's answer that is too long to be whole but could be streamed.
+// gather makes an answer whole by the deadline, and returns once its handler has. Of a sample's answer it
+// keeps only the head, if that is an event stream, or is too long to be whole but could be streamed.
 func (in *instance) gather(answer exchange.Answer, deadline time.Time, isSample bool) ([]byte, error) {
 	s, streams := answer.Body.(*stream)
 	if !streams {
@@ -163,7 +168,7 @@ func (in *instance) gather(answer exchange.Answer, deadline time.Time, isSample 
 	defer time.AfterFunc(time.Until(deadline), func() { s.dog.Cut(runtime.ErrTimeout) }).Stop()
 	head, _ := abi.ParseResponse(answer.Head) // newStream has checked it
 	isEventStream := func(f abi.Field) bool { return strings.EqualFold(f.Name, "Content-Type") && abi.IsEventStream(f.Value) }
-	if slices.ContainsFunc(head.Header, isEventStream) {
+	if isSample && slices.ContainsFunc(head.Header, isEventStream) {
 		return answer.Head, nil
 	}
 	whole, err := exchange.Gather(answer.Head, len(head.Body), s, in.fn.MaxBodyBytes)

@@ -43,6 +43,8 @@ type Answer struct {
 	Response           []byte // the head
 	Body               exchange.Body
 	Trailer            []abi.Field
+	// Gathered is the request made whole, if it had a Body and the instance takes none. A further try must use that.
+	Gathered []byte
 }
 
 // Outlook returns how long a request would wait here, and then run.
@@ -86,7 +88,13 @@ func (p *Pool) Exchange(
 	}
 	var answer exchange.Answer
 	var took time.Duration
+	var gathered []byte
 	if err = ErrNotIdempotent; in.idempotent || !idempotentOnly {
+		if gathered, err = in.gather(ctx, request); gathered != nil {
+			request = exchange.Request{Head: gathered}
+		}
+	}
+	if err == nil {
 		answer, took, err = in.invoke(ctx, dst, request)
 	}
 	occupied := errors.Is(err, runtime.ErrOccupied)
@@ -110,7 +118,9 @@ func (p *Pool) Exchange(
 	}
 	switch {
 	case occupied:
-		return Answer{}, ErrRecheck
+		return Answer{Gathered: gathered}, ErrRecheck
+	case errors.Is(err, runtime.ErrNotStarted):
+		return Answer{Instance: in.ID, Snapshot: in.Snapshot, Gathered: gathered}, err
 	case err == ErrNotIdempotent:
 		return Answer{}, err
 	}
@@ -157,15 +167,11 @@ func (in *instance) invoke(ctx context.Context, dst []byte, r exchange.Request) 
 		answer, err = streamer.Exchange(ctx, dst, r)
 		return answer, time.Since(began), err
 	}
-	request, err := in.gather(ctx, r)
-	if err != nil {
-		return answer, 0, err
-	}
 	if pipeliner, ok := in.process.(runtime.Pipeliner); ok {
-		return pipeliner.InvokePipelined(ctx, dst, request, pool.LinePatience)
+		return pipeliner.InvokePipelined(ctx, dst, r.Head, pool.LinePatience)
 	}
 	began := time.Now()
-	answer.Head, err = in.process.Invoke(ctx, dst, request)
+	answer.Head, err = in.process.Invoke(ctx, dst, r.Head)
 	return answer, time.Since(began), err
 }
 

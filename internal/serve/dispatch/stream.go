@@ -164,10 +164,10 @@ func (s *stream) abort() {
 	}
 }
 
-// gather makes a request whole, for an instance that takes no other.
+// gather makes a request whole, for an instance that takes no other. It returns nil if there is no need.
 func (in *instance) gather(ctx context.Context, request exchange.Request) ([]byte, error) {
-	if request.Body == nil || request.Upgrade != "" {
-		return request.Head, nil
+	if _, streams := in.process.(runtime.Streamer); streams || request.Body == nil || request.Upgrade != "" {
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, in.limits.IdleTimeout)
 	defer cancel()

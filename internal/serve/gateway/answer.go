@@ -127,9 +127,9 @@ func (x *Exchange) endHead(status int) {
 }
 
 // answerInPieces sends a response as its body comes. Unless all of that does, the exchange stays unanswered, and so is aborted.
-func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out pieceWriter, own []abi.Field) {
+func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out *pieceWriter, own []abi.Field) {
 	switching := r.Status == http.StatusSwitchingProtocols
-	if x.head || !hasBody(r.Status) && !switching {
+	if x.head || !hasBody(r.Status) && !switching && !out.readsOn {
 		x.answer(r, own...)
 		return
 	}
@@ -141,7 +141,12 @@ func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out pieceW
 			out.left = exchange.UnknownLength
 		}
 	}
+	if out.mayTrail && framed && x.h2 == nil {
+		out.left = exchange.UnknownLength
+	}
 	switch {
+	case !hasBody(r.Status) && !switching:
+		out.left, r.Body = 0, nil
 	case switching:
 		x.addField("Connection", "Upgrade")
 		x.addField("Upgrade", webSocket)
@@ -171,13 +176,23 @@ type pieceWriter struct {
 	left     int64         // or exchange.UnknownLength
 	allowed  int64         // how much more the manifest allows
 	patience time.Duration // for each write
+	mayTrail bool          // the answer may end in a trailer though it states its length, and the client wants that
+	readsOn  bool          // the function may go on reading the request after it has answered
+
+	early    bool        // it does: the answer has ended in exchange.EarlyEnd
+	complete atomic.Bool // the client is getting the last of the answer, and no longer cancels the request by leaving
 }
 
 func (w *pieceWriter) copy(piece []byte, rest exchange.Body) error {
 	var err error
-	for ; err == nil; piece, err = rest.Next() {
+	for err == nil {
 		if err := w.writePiece(piece); err != nil {
 			return err
+		}
+		piece, err = rest.Next()
+		if w.early = exchange.IsEarlyEnd(piece, err); w.early {
+			w.complete.Store(true)
+			err = io.EOF
 		}
 	}
 	switch {
@@ -190,6 +205,8 @@ func (w *pieceWriter) copy(piece []byte, rest exchange.Body) error {
 		return w.write(appendLastChunk(nil, rest.Trailer()))
 	case w.x.h2 != nil:
 		w.x.h2.setTrailer(rest.Trailer())
+	case w.early: // only the connection's end ends this body
+		return w.x.conn.CloseWrite()
 	}
 	return nil
 }
@@ -208,6 +225,7 @@ func (w *pieceWriter) writePiece(piece []byte) error {
 			return errWrongLength
 		}
 		w.left -= int64(len(piece))
+		w.complete.Store(w.left == 0 && w.readsOn)
 	}
 	x := w.x
 	if !w.chunked && len(x.out) == 0 {

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"io"
+	"maps"
 	"net/http/httputil"
+	"slices"
 	"strings"
 	"sync"
 
@@ -83,6 +85,21 @@ func (x *Exchange) announcesTrailer() bool {
 		return len(x.h2.r.Trailer) > 0
 	}
 	return len(x.request.Header.PeekTrailerKeys()) > 0
+}
+
+// trailerNames returns those that the request announces, and that are passed on.
+func (x *Exchange) trailerNames(from sender) (names []string) {
+	if x.length != exchange.UnknownLength {
+		return nil
+	}
+	if x.h2 != nil {
+		names = slices.Sorted(maps.Keys(x.h2.r.Trailer))
+	} else {
+		for _, name := range x.request.Header.PeekTrailerKeys() {
+			names = append(names, string(name))
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !mayTrail(abi.Field{Name: name}) || !from.maySend([]byte(name)) })
 }
 
 // grow makes x.encoded hold at least that many bytes, if the budget allows. It will need no more than most.

@@ -175,12 +175,14 @@ func (s *h2Request) Read(p []byte) (int, error) {
 }
 
 // Write leaves nothing for net/http to send later, when no account or deadline would cover it.
-func (s *h2Request) Write(p []byte) (int, error) {
+func (s *h2Request) Write(p []byte) (n int, err error) {
 	if err := s.writing.begin(); err != nil {
 		return 0, err
 	}
 	defer s.writing.end()
-	n, err := s.w.Write(p)
+	if len(p) > 0 { // even an empty write fails after a status that allows no body
+		n, err = s.w.Write(p)
+	}
 	if err == nil {
 		err = http.NewResponseController(s.w).Flush()
 	}

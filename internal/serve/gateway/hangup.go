@@ -24,8 +24,9 @@ type hangUp struct {
 	conn   net.Conn
 	closed atomic.Bool // the client will send nothing more
 
-	mu   sync.Mutex
-	next *bufio.Reader // what follows the request in progress; nil while the connection's own goroutine may read
+	mu     sync.Mutex
+	next   *bufio.Reader // what follows the request in progress; nil while the connection's own goroutine may read
+	queued bool          // the request has an upload that nothing reads yet, and whose reader so cannot notice a close
 }
 
 func newHangUp(conn net.Conn) *hangUp {
@@ -45,9 +46,19 @@ func (h *hangUp) beginRequest(in *bufio.Reader) {
 	}
 }
 
+// setQueued says whether an upload waits for its first reader.
+func (h *hangUp) setQueued(queued bool) {
+	h.mu.Lock()
+	h.queued = queued
+	h.mu.Unlock()
+	if queued && h.closed.Load() {
+		h.cancelIfLast()
+	}
+}
+
 func (h *hangUp) endRequest() {
 	h.mu.Lock()
-	h.next = nil
+	h.next, h.queued = nil, false
 	h.mu.Unlock()
 }
 
@@ -57,6 +68,9 @@ func (h *hangUp) cancelIfLast() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.next == nil {
+		if h.queued {
+			h.cancel()
+		}
 		return
 	}
 	h.conn.SetReadDeadline(time.Now().Add(readTimeout))

@@ -111,9 +111,12 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 
 // passOn sends a function's answer, or else returns why not.
 func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch.Answer) *problem {
-	if answer.Body != nil {
-		defer answer.Body.Close()
-	}
+	relayed := false
+	defer func() {
+		if answer.Body != nil && !relayed {
+			answer.Body.Close()
+		}
+	}()
 	own := []abi.Field{id, {Name: InstanceHeader, Value: answer.Instance}, {Name: snapshotHeader, Value: answer.Snapshot}}
 	head, err := abi.ParseHead(answer.Response)
 	if err != nil || !x.fits(head, answer.Body) {
@@ -127,7 +130,11 @@ func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch
 		return f.passOn(x, uri, id, whole)
 	}
 	if answer.Body != nil {
+		relayed = true
 		return f.relay(x, uri, head, answer, own)
+	}
+	if int64(len(head.Body)) > allowedBytes(f.spec.Load(), head) {
+		return badResponse
 	}
 	x.endStream()
 	if !f.holdAnswer(x, uri, answer.Response) {
@@ -226,6 +233,9 @@ func (x *Exchange) encode(uri, host string, from sender, id abi.Field, spec *man
 		}
 	}
 	b.AddField([]byte("Via"), x.via())
+	if names := x.trailerNames(from); len(names) > 0 {
+		b.AddField([]byte("Trailer"), []byte(strings.Join(names, ", ")))
+	}
 	if x.call != nil {
 		x.addCallFields(&b, id.Value)
 	} else {

@@ -74,6 +74,9 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 	}
 	if call.hasBody {
 		request.Body = call.enter(g.streams, 0).up.watch(call.body)
+		if body, ok := call.body.(interface{ Moved() }); ok {
+			request.Moved = body.Moved
+		}
 	} else {
 		held := call.bytes()
 		defer g.budget.add(-held)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/peer/mesh"
@@ -24,6 +25,11 @@ func (f *Function) place(
 	var failed dispatch.Answer
 	terms, _ := calls.TermsOf(ctx)
 	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Call: terms.Depth > 0}
+	var body *onceBody
+	if request.Body != nil {
+		body = &onceBody{Body: request.Body}
+		request.Body = body
+	}
 	for attempts.Begin() && !f.gateway.givenUp.Load() {
 		var answer dispatch.Answer
 		var trouble *problem
@@ -50,7 +56,10 @@ func (f *Function) place(
 		if isWorst {
 			worst, failed.Snapshot = trouble, answer.Snapshot
 		}
-		if !again || trouble == overShare && !f.paused(&attempts, f.pause(ctx, client), due) {
+		if answer.Gathered != nil {
+			request, body = exchange.Request{Head: answer.Gathered}, nil
+		}
+		if !again || body != nil && body.touched.Load() || trouble == overShare && !f.paused(&attempts, f.pause(ctx, client), due) {
 			break
 		}
 		if ctx.Err() != nil && !worst.mayHaveRun {
@@ -61,6 +70,22 @@ func (f *Function) place(
 		}
 	}
 	return failed, worst
+}
+
+// A onceBody knows whether a try has used it. A further one would take what is left for all of it.
+type onceBody struct {
+	exchange.Body
+	touched atomic.Bool
+}
+
+func (b *onceBody) Next() ([]byte, error) {
+	b.touched.Store(true)
+	return b.Body.Next()
+}
+
+func (b *onceBody) Close() {
+	b.touched.Store(true)
+	b.Body.Close()
 }
 
 func (f *Function) runHere(
@@ -91,7 +116,7 @@ func problemOf(err error) *problem {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, dispatch.ErrRecheck), errors.Is(err, runtime.ErrNotStarted):
+	case errors.Is(err, dispatch.ErrRecheck), errors.Is(err, runtime.ErrNotStarted), errors.Is(err, runtime.ErrOccupied):
 		return overloaded
 	case errors.Is(err, dispatch.ErrOverShare):
 		return overShare

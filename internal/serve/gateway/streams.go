@@ -113,6 +113,9 @@ func (x *Exchange) outgoing() exchange.Request {
 			request.Upgrade = webSocket
 		} else if x.h2 != nil { // it takes bytes in before the first is read
 			x.stream.up.lend(1, time.Now())
+		} else {
+			x.upload.queued = x.hangUp
+			x.hangUp.setQueued(true)
 		}
 	}
 	return request
@@ -141,16 +144,18 @@ func (f *Function) expectsStreamRoom(x *Exchange, uri string) bool {
 // openStream moves an exchange from the budget to the room for streams.
 func (f *Function) openStream(x *Exchange, uri string, client fair.Client, headBytes int) {
 	hangUp, upload := x.hangUp, x.upload
-	x.room, x.stream = f.gateway.streams, &openStream{
+	s := &openStream{
 		client: client, path: f.pathOf(uri), socket: x.h2 == nil, grace: f.spec.Load().StreamGrace,
 		fixed: x.account.lend() + pumpBytes + int64(headBytes),
-		abort: func() {
-			hangUp.cancel()
-			if upload != nil {
-				upload.Close()
-			}
-		},
 	}
+	s.abort = func() {
+		hangUp.cancel()
+		if upload != nil {
+			upload.Close()
+		}
+		go s.down.abort()
+	}
+	x.room, x.stream = f.gateway.streams, s
 	x.room.enter(x.stream)
 	if x.h2 != nil {
 		x.h2.conn.streamOpened(x.room, client)
@@ -189,19 +194,25 @@ func (x *Exchange) endStream() {
 }
 
 func (f *Function) chargeInstance(s *openStream, body exchange.Body) {
-	if _, forwarded := body.(bufferedBody); !forwarded && !f.spec.Load().SpeaksH2C() {
+	if _, forwarded := body.(bufferedBody); !forwarded {
 		f.gateway.streams.reachInstance(s)
 	}
 }
 
 // relay passes on an answer that has a Body, until that ends, the client leaves or the room aborts it.
-// It returns a problem only if it has sent nothing.
+// It returns a problem only if it has sent nothing. It sees to it that the body is closed.
 func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer dispatch.Answer, own []abi.Field) *problem {
 	spec, body := f.spec.Load(), answer.Body
-	out := pieceWriter{x: x, left: statedLength(head), allowed: math.MaxInt64, patience: spec.IdleTimeout}
-	if spec.LimitsBodies() && !isEndless(head) {
-		out.allowed = spec.MaxBodyBytes
-	}
+	out := &pieceWriter{x: x, left: statedLength(head), allowed: allowedBytes(spec, head), patience: spec.IdleTimeout}
+	out.readsOn = spec.Runtime == manifest.RuntimeProcess && x.length != 0
+	out.mayTrail = spec.SpeaksH2C() && x.acceptsTrailer()
+	defer func() {
+		if out.early {
+			f.finishRequest(x, head.Status, body)
+		} else {
+			body.Close()
+		}
+	}()
 	if max(out.left, int64(len(head.Body))) > out.allowed {
 		return badResponse
 	}
@@ -219,7 +230,9 @@ func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer disp
 	stop := context.AfterFunc(x.hangUp.ctx, func() {
 		defer close(interrupted)
 		_ = conn.SetWriteDeadline(time.Now()) // if this fails, so does the write
-		body.Close()
+		if !out.complete.Load() {
+			body.Close()
+		}
 	})
 	defer func() {
 		if !stop() {
@@ -231,6 +244,51 @@ func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer disp
 		f.aborted.Add(1)
 	}
 	return nil
+}
+
+// allowedBytes is the most that an answer's body may have.
+func allowedBytes(spec *manifest.Function, head abi.Response) int64 {
+	if spec.LimitsBodies() && !isEndless(head) {
+		return spec.MaxBodyBytes
+	}
+	return math.MaxInt64
+}
+
+func (x *Exchange) acceptsTrailer() bool {
+	return httpguts.HeaderValuesContainsToken([]string{string(x.request.Header.Peek("Te"))}, "trailers")
+}
+
+// finishRequest follows an answer that has ended before its request. It returns once the client has sent all, or the function
+// takes no more. What is then still on its way to the function has a place of its own in the room, and holds up no connection.
+func (f *Function) finishRequest(x *Exchange, status int, answer exchange.Body) {
+	room := x.room
+	rest := &openStream{client: x.stream.client, grace: x.stream.grace, fixed: pumpBytes + int64(len(x.encoded))}
+	rest.abort = func() { go answer.Close() }
+	room.enter(rest)
+	f.chargeInstance(rest, answer)
+	over := make(chan struct{})
+	go func() {
+		defer close(over)
+		defer room.leave(rest)
+		defer answer.Close()
+		_, _ = answer.Next() // however the request ends, it has had its answer
+	}()
+	if x.upload == nil {
+		return
+	}
+	// Package http ends an answer only with its request, so a client that has stopped sending must not be waited for long.
+	if x.h2 != nil && status >= http.StatusMultipleChoices {
+		x.upload.setPatience(lingerTime)
+	} else if x.h2 != nil {
+		x.upload.setPatience(readTimeout)
+	}
+	select {
+	case <-over:
+	case <-x.upload.ended:
+	}
+	if !x.upload.isWhole() {
+		answer.Close()
+	}
 }
 
 // hidesAborts reports whether the client would take an aborted answer for whole.

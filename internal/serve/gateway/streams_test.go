@@ -333,9 +333,9 @@ func TestWebSocketCarriesBytesOnlyOnceTheServerHasAgreed(t *testing.T) {
 func TestUploadThatIsCutShortOrUnreadEndsItsConnection(t *testing.T) {
 	for _, forwarded := range []bool{false, true} {
 		s := newStreamShop(t, forwarded, Options{})
-		const rest = " HTTP/1.1\r\nHost: shop\r\nContent-Length: 2000000\r\n\r\n"
+		const rest = " HTTP/1.1\r\nHost: shop\r\nContent-Length: 200000000\r\n\r\n"
 		part := strings.Repeat(get, 3000)
-		cut := call(t, s.Server, "POST /function/f/count"+rest+part)
+		cut := call(t, s.Server, "POST /function/f/count"+rest+strings.Repeat(part, 200)) // no buffer holds that, so the function has begun
 		_ = cut.CloseWrite()
 		cut.expect(t, "POST", http.StatusBadRequest, `"may_have_run":true`)
 		unread := call(t, s.Server, "POST /function/f/ignore"+rest+part)

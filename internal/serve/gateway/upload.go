@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 var pieceBuffers = sync.Pool{New: func() any { return new([exchange.PieceBytes]byte) }}
@@ -20,7 +21,9 @@ type upload struct {
 	x        *Exchange
 	from     sender
 	switched bool
-	pending  chan arrival // from a read that nextBy gave up on
+	pending  chan arrival  // from a read that nextBy gave up on
+	queued   *hangUp       // nil once the function has begun to read
+	ended    chan struct{} // closed once err is set
 
 	reading sync.Mutex // held during a read, which alone uses the fields below
 	in      io.Reader
@@ -41,7 +44,7 @@ type arrival struct {
 }
 
 func (x *Exchange) newUpload(from sender, limit int64) *upload {
-	u := &upload{x: x, from: from, in: x.in, left: x.length, allowed: limit}
+	u := &upload{x: x, from: from, in: x.in, left: x.length, allowed: limit, ended: make(chan struct{})}
 	if x.chunked() {
 		u.in = httputil.NewChunkedReader(x.in)
 	}
@@ -49,6 +52,10 @@ func (x *Exchange) newUpload(from sender, limit int64) *upload {
 }
 
 func (u *upload) Next() ([]byte, error) {
+	if u.queued != nil && !poll.Closed(u.ended) { // the connection may by then have a further request
+		u.queued.setQueued(false)
+	}
+	u.queued = nil
 	if u.pending == nil {
 		return u.read()
 	}
@@ -153,7 +160,7 @@ func (u *upload) Buffered() int {
 // setPatience applies to a read in progress too.
 func (u *upload) setPatience(patience time.Duration) {
 	u.mu.Lock()
-	u.patience = patience
+	u.patience, u.behind = patience, min(u.behind, patience/2)
 	u.mu.Unlock()
 	_ = u.renewDeadline() // the next read reports it
 }
@@ -181,6 +188,7 @@ func (u *upload) end(err error) (first bool) {
 		return false
 	}
 	u.err = err
+	close(u.ended)
 	if err == exchange.ErrClosed {
 		_ = u.x.conn.SetReadDeadline(time.Now()) // if this fails, so does the read
 	}

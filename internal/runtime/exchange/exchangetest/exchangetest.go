@@ -55,6 +55,9 @@ func (r *Response) Read(p []byte) (n int, err error) {
 	}
 	if len(r.Body) == 0 {
 		r.Body, err = r.answer.Body.Next()
+		if exchange.IsEarlyEnd(r.Body, err) {
+			return r.Read(p)
+		}
 	}
 	n = copy(p, r.Body)
 	r.Body = r.Body[n:]

@@ -67,6 +67,17 @@ func (c Conn) LeftUnread(written int, at, deadline time.Time) bool {
 	return false
 }
 
+// Backlog is how many of the bytes that were written the server has yet to read, as far as the kernel tells.
+func (c Conn) Backlog() (bytes int) {
+	c.control(func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD) })
+	if c.cell != nil {
+		if facts, err := c.cell.sockets.facts(c.cell, c.server, netip.AddrPortFrom(Peer, uint16(c.port()))); err == nil {
+			bytes += int(facts.Unread)
+		}
+	}
+	return bytes
+}
+
 func (c *Cell) watchClosings() {
 	var fd int
 	err := c.InNetwork(func() (err error) {

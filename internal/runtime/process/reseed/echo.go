@@ -11,7 +11,7 @@ import (
 const (
 	// EchoDir holds that part, in a replica's root folder.
 	EchoDir = "etc/forktree-echo"
-	// EchoSwitch is the variable that gives each request a connection of its own if it is "off".
+	// EchoSwitch is the variable that has connections kept if it is "on". If it is "off", a replica does not get that part.
 	EchoSwitch = "FORKTREE_KEEP_ALIVE"
 
 	// NodeEcho and JavaEcho are the options that load it.

@@ -1,0 +1,182 @@
+package h2c
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// The protocol's defaults.
+	frameBytes, firstWindow, tableBytes = 16 << 10, 65535, 4096
+
+	// streamWindow is how far a server can get ahead of a slow client. connWindow is so wide that it never counts.
+	streamWindow, connWindow = 256 << 10, 1 << 30
+	maxHeaderBytes           = 64 << 10
+	lastStreamID             = 1<<31 - 1
+	// partingTime is how long a server has to take a stream's last frames, and to close a connection that is retired.
+	partingTime = time.Second
+)
+
+// ErrRefused says that the server has not begun with a request, and never will. No other error does.
+var ErrRefused = errors.New("the server refused the request")
+
+type conn struct {
+	pool   *Pool
+	socket Socket
+	framer *http2.Framer
+	taken  uint32 // of connWindow; the reading goroutine's own
+
+	writing sync.Mutex // guards these, and the framer's writes; it is never taken with mu held
+	encoder *hpack.Encoder
+	block   bytes.Buffer
+
+	mu             sync.Mutex // guards the rest, and the stream
+	changed        sync.Cond
+	stream         *Stream // nil while it is idle
+	nextID         uint32
+	window, widest int  // for sending: what it is, and the most that it has been
+	streamWindow   int  // that a new stream has for sending
+	spent          bool // it takes no further stream
+}
+
+func newConn(p *Pool, socket Socket) *conn {
+	c := &conn{pool: p, socket: socket, nextID: 1, window: firstWindow, widest: firstWindow, streamWindow: firstWindow}
+	c.changed.L = &c.mu
+	c.framer = http2.NewFramer(socket, bufio.NewReaderSize(socket, 1<<10))
+	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), maxHeaderBytes
+	c.framer.SetMaxReadFrameSize(frameBytes)
+	c.encoder = hpack.NewEncoder(&c.block)
+	c.encoder.SetMaxDynamicTableSizeLimit(0) // which suits any server's settings
+	return c
+}
+
+func (c *conn) writePreface() {
+	c.write(func() error {
+		_, err := io.WriteString(c.socket, http2.ClientPreface)
+		settings := []http2.Setting{{ID: http2.SettingEnablePush}, {ID: http2.SettingInitialWindowSize, Val: streamWindow}}
+		return errors.Join(err, c.framer.WriteSettings(settings...), c.framer.WriteWindowUpdate(0, connWindow))
+	})
+}
+
+// write leaves it to the reader to fail the stream, since what has yet to be read may be an answer or a refusal.
+func (c *conn) write(frames func() error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if frames() != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.spent = true
+		_ = c.socket.CloseWrite() // nothing may follow half a frame
+	}
+}
+
+// retire lets the server close first. To close on unread frames would reset the connection, which servers log as a failure.
+func (c *conn) retire() {
+	_ = c.socket.CloseWrite() // these fail only if it is closed
+	_ = c.socket.SetReadDeadline(time.Now().Add(partingTime))
+}
+
+// read returns when the connection has ended.
+func (c *conn) read() {
+	var err error
+	for err == nil {
+		var frame http2.Frame
+		if frame, err = c.framer.ReadFrame(); err == nil {
+			err = c.take(frame)
+		}
+		if err == nil {
+			c.acknowledge(frame)
+		}
+	}
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	c.mu.Lock()
+	c.spent = true
+	if s := c.stream; s != nil {
+		if s.id > 1 && !s.begun { // it ended while it was idle
+			err = ErrRefused
+		}
+		s.fail(err)
+	}
+	c.mu.Unlock()
+	c.socket.Close()
+}
+
+func (c *conn) take(frame http2.Frame) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer c.changed.Broadcast()
+	s := c.stream
+	if id := frame.Header().StreamID; id != 0 {
+		if s == nil || s.id != id || s.failure != nil {
+			return nil
+		}
+		return s.take(frame)
+	}
+	switch f := frame.(type) {
+	case *http2.WindowUpdateFrame:
+		c.window += int(f.Increment)
+		c.widest = max(c.widest, c.window)
+	case *http2.SettingsFrame:
+		if size, set := f.Value(http2.SettingInitialWindowSize); set {
+			if s != nil {
+				s.window += int(size) - c.streamWindow
+			}
+			c.streamWindow = int(size)
+		}
+	case *http2.GoAwayFrame:
+		c.spent = true
+		switch {
+		case s == nil || s.id <= f.LastStreamID:
+		case f.ErrCode == http2.ErrCodeNo && s.head == nil:
+			s.fail(ErrRefused)
+		default: // a server that fails may not know how far it has got
+			s.fail(fmt.Errorf("the server ended the connection with %v", f.ErrCode))
+		}
+	}
+	return nil
+}
+
+func (c *conn) acknowledge(frame http2.Frame) {
+	switch f := frame.(type) {
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			c.write(c.framer.WriteSettingsAck)
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			c.write(func() error { return c.framer.WritePing(true, f.Data) })
+		}
+	case *http2.DataFrame:
+		if c.taken += f.Length; c.taken > connWindow/2 {
+			c.write(func() error { return c.framer.WriteWindowUpdate(0, c.taken) })
+			c.taken = 0
+		}
+	}
+}
+
+// writeFields sends a head or a trailer.
+func (c *conn) writeFields(id uint32, fields []hpack.HeaderField, last bool) {
+	c.write(func() (err error) {
+		defer func() { c.block = bytes.Buffer{} }()
+		for _, f := range fields {
+			_ = c.encoder.WriteField(f) // a buffer takes anything
+		}
+		part := c.block.Next(frameBytes)
+		err = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: part, EndStream: last, EndHeaders: c.block.Len() == 0})
+		for err == nil && c.block.Len() > 0 {
+			part = c.block.Next(frameBytes)
+			err = c.framer.WriteContinuation(id, c.block.Len() == 0, part)
+		}
+		return err
+	})
+}

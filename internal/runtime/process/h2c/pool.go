@@ -1,0 +1,92 @@
+// Package h2c sends requests to one server in HTTP/2 in the clear, as a proxy must.
+//
+// Unlike package http's client it sends nothing twice, and goes on with a request's body whatever the answer is.
+// A connection carries one request at a time, since servers bound memory and flow by the connection, and one
+// client's request would use up another's share. See journal/decisions/two-halves-of-an-exchange.md.
+package h2c
+
+import (
+	"io"
+	"sync"
+	"time"
+)
+
+// A Socket is a connection to the server.
+type Socket interface {
+	io.ReadWriteCloser
+	CloseWrite() error
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+// A Pool holds the connections to one server. The zero value keeps none.
+type Pool struct {
+	MostIdle int
+
+	mu     sync.Mutex // guards the rest
+	open   map[*conn]bool
+	idle   []*conn // they take turns, so that a server's workers share the requests
+	closed bool
+}
+
+// Reuse begins a stream on an idle connection. It returns nil if there is none.
+func (p *Pool) Reuse() *Stream {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.idle) > 0 {
+		c := p.idle[0]
+		p.idle = p.idle[1:]
+		if s := c.newStream(); s != nil {
+			return s
+		}
+		c.retire()
+	}
+	return nil
+}
+
+// Open takes over a new connection, and begins a stream on it.
+func (p *Pool) Open(socket Socket) *Stream {
+	c := newConn(p, socket)
+	s := c.newStream() // before a write can fail, after which it would take none
+	c.writePreface()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open == nil {
+		p.open = map[*conn]bool{}
+	}
+	p.open[c] = true
+	go func() {
+		c.read()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.open, c)
+	}()
+	return s
+}
+
+// put takes back a connection whose stream is over.
+func (p *Pool) put(c *conn, reusable bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.closed || p.MostIdle == 0:
+		c.socket.Close()
+	case !reusable:
+		c.retire()
+	case len(p.idle) < p.MostIdle:
+		p.idle = append(p.idle, c)
+	default:
+		p.idle[0].retire()
+		p.idle = append(p.idle[1:], c)
+	}
+}
+
+// Close returns once every connection is closed, which a snapshot relies on. Later ones are not kept.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for c := range p.open {
+		c.socket.Close()
+	}
+	p.idle, p.closed = nil, true
+}
