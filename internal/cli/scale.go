@@ -62,6 +62,9 @@ runs on those nodes already, with an instance on each.`,
 		if result.Outcome != apiv1.OutcomeReady {
 			return fmt.Errorf("%s is %d short of %d: %s", result.Function, max(0, result.Wanted-result.Ready), result.Wanted, result.Reason)
 		}
+		if result.Reason != "" {
+			return fmt.Errorf("%s is scaled, but %s", result.Function, result.Reason)
+		}
 		return err
 	}
 	return cmd

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -62,9 +63,14 @@ func (n *node) Scale(_ context.Context, request catalog.ScaleOut) (catalog.Scale
 	if err != nil {
 		return catalog.ScaleResult{}, err
 	}
+	unsaved := l.catalog.SaveScaleOut(w.request)
 	select {
 	case <-w.ended:
-		return w.result, nil
+		result := w.result
+		if _, recorded := l.catalog.View().ScaleOuts[request.ID]; unsaved != nil && !recorded {
+			result.Reason = cmp.Or(result.Reason, unsaved.Error())
+		}
+		return result, nil
 	case <-l.catalog.Done():
 		return catalog.ScaleResult{}, l.catalog.Err()
 	}

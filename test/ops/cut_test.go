@@ -3,6 +3,7 @@ package ops
 import (
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -129,4 +130,20 @@ func TestHoldIsRecordedThoughItsNodeRestartsBeforeEtcdIsBack(t *testing.T) {
 
 	must(t, errors.Join(voter.Kill(), taker.Kill(), other.Kill(), voter.Restart(), taker.Restart(), other.Restart()))
 	awaitHeld(t, cluster, 1)
+}
+
+func TestHoldConfirmedWithoutEtcdOutlastsARestartOfAllAndTheLossOfItsNodesDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startEcho(t, local.Config{
+		Sites:     []int{3},
+		Customize: func(node *local.NodeSpec) { node.Voter = node.Name == "s0-n0" },
+	}, "s0-n0")
+	voter, taker, other := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	must(t, voter.Kill())
+	request := trial.Hold("echo", 2)
+	request.Within = durationpb.New(2 * time.Second) // the hold counts even if it is not met by then
+	_, err := taker.Client().Scale(t.Context(), request)
+	must(t, err)
+	must(t, errors.Join(taker.Kill(), other.Kill(), os.RemoveAll(taker.Dir()), voter.Restart(), taker.Restart(), other.Restart()))
+	awaitHeld(t, cluster, 2)
 }

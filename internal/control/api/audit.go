@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -203,23 +202,12 @@ func (s *Server) Audit(ctx context.Context, request *apiv1.AuditRequest) (*apiv1
 	return response, nil
 }
 
-// shareEntries prefers nodes of other sites, but always asks one of this site too, which may be all that it reaches.
 func (s *Server) shareEntries(ctx context.Context, entries []audit.Entry) {
-	var near, far []catalog.Member
-	members := s.config.Catalog.View().Members
-	for _, i := range rand.Perm(len(members)) {
-		if m := members[i]; m.Site != s.config.Site {
-			far = append(far, m)
-		} else if m.Name != s.config.Name {
-			near = append(near, m)
-		}
-	}
-	first := min(len(near), 1)
-	others := slices.Concat(near[:first], far, near[first:])
+	others := s.config.Catalog.View().Keepers(s.config.Name, s.config.Site, auditCopies)
 	body, _ := json.Marshal(entries) // plain data
 	ctx, cancel := context.WithTimeout(ctx, sharePatience)
 	defer cancel()
-	askEach(ctx, others[:min(len(others), auditCopies)], func(ctx context.Context, node string) (bool, error) {
+	askEach(ctx, others, func(ctx context.Context, node string) (bool, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, peerURL(node)+auditPath, bytes.NewReader(body))
 		if err != nil {
 			return false, err

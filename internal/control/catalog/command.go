@@ -35,13 +35,15 @@ var (
 const commandKeysKept = 4096
 
 // Begin returns the Since of a command that is given now, and brings View up to
-// date with every command that was confirmed before the call.
+// date with every command that was confirmed, and every node that joined, before the call.
 func (c *Catalog) Begin(ctx context.Context) (since int64, err error) {
-	r, err := c.read(ctx, lastCommandKey)
+	newestMember := clientv3.OpGet(membersPrefix, clientv3.WithLastRev()...)
+	response, err := c.commit(ctx, nil, append(gets(lastCommandKey), newestMember), nil)
 	if err != nil {
 		return 0, err
 	}
-	return r.revision, c.AwaitFleet(ctx, r.lastFleetChange())
+	r := readingOf(response, lastCommandKey, membersPrefix)
+	return r.revision, c.AwaitFleet(ctx, max(r.lastFleetChange(), r.get(membersPrefix).GetModRevision()))
 }
 
 // Complete fills in what a command lacks, as for one that is given now.
