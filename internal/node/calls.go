@@ -26,8 +26,9 @@ const (
 func callGraph(view *catalog.View) chain.Graph {
 	graph := chain.Graph{}
 	for name, record := range view.Functions {
-		if len(record.Spec.Calls) > 0 {
-			graph[name] = record.Spec.Calls
+		canary, _ := record.Numbered(record.Canary.Revision)
+		if callees := slices.Concat(record.Spec.Calls, canary.Spec.Calls); len(callees) > 0 {
+			graph[name] = callees
 		}
 	}
 	return graph

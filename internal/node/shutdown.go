@@ -20,9 +20,10 @@ import (
 const (
 	// closeTime is the least that a stopping node waits for its clients' last answers.
 	closeTime = 3 * time.Second
-	// lastWordTime is for the errors of requests that outlast a stop to reach their
-	// clients, and for the rights that they held to move.
+	// lastWordTime is for the errors of requests that outlast a stop to reach their clients.
 	lastWordTime = 2 * time.Second
+	// lastRightsTime is for the rights of instances that outlast the drain to move.
+	lastRightsTime = 5 * time.Second
 	// graceLimit is the longest that an instance takes to end, once it no longer waits for requests.
 	graceLimit = manifest.MaxGrace + 2*time.Second
 	// diskPatience is how long a node that has done all else waits for a part that uses the disk.
@@ -58,7 +59,7 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 		n.mesh.Drain(closing)
 	}
 	late := closing.Err() != nil
-	if n.finishInstances(closing, together); !late && !together {
+	if n.finishInstances(closing, together); draining.Err() == nil && !together {
 		return
 	}
 	lastWord, cancel := context.WithTimeout(context.Background(), lastWordTime)
@@ -67,7 +68,9 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 		n.failRequests()
 	}
 	n.awaitRequests(lastWord, front)
-	n.drainer.settle(lastWord)
+	settling, cancel := context.WithTimeout(context.Background(), lastRightsTime)
+	defer cancel()
+	n.drainer.settle(settling)
 }
 
 // awaitRequests takes no more, from clients or from other nodes, and waits for those in

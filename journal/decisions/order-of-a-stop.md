@@ -13,4 +13,4 @@ callee with no instance needs in order to start.
 | Agree on an order in etcd | It may be the first thing to go. Not built |
 | **Give the drain up, and ask the other nodes for their instances** | Chosen. It uses the existing status call, and does nothing in a cluster with no `calls` |
 
-A node that has not answered for 5 s counts as gone. The order follows the main revisions' `calls`. The simulator does not model it.
+A node that has not answered for 5 s counts as gone. The order follows the `calls` of main revisions and canaries. The simulator does not model it.

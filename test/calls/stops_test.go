@@ -133,3 +133,26 @@ func TestARequestThatOutlastsAStopCostsItsInstanceNoGrace(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeWhoseDrainEndsAStreamPassesItsRightOn(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "go", []int{4})
+	node := s.Nodes[3]
+	node.Args = append(node.Args, "--drain-timeout=4s", "--drain-delay=0s")
+	clustertest.Restart(t, node)
+	feed := s.function("feed")
+	feed.Quota = 1
+	s.deploy(feed)
+	s.place("feed", node.Name)
+	response, err := client.Get(s.Nodes[0].GatewayURL() + "/function/feed/?flush=1&last=" + s.newStop("never").url)
+	must(t, err)
+	defer response.Body.Close()
+	must(t, node.Stop(patience))
+	status, err := s.Client().Status(t.Context())
+	must(t, err)
+	for _, rights := range status.Stranded {
+		if rights.Node == node.Name {
+			t.Errorf("it left with %d rights", rights.Count)
+		}
+	}
+}

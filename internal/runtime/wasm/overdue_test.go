@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func timeOut(t *testing.T, clone runtime.Instance, uri string) *runtime.Overdue {
@@ -168,5 +169,20 @@ func TestHandlerThatWorksAfterItsAnswerGetsTheGrace(t *testing.T) {
 	openStream(t, clone, "/parts?url="+u.URL+"/receipt").Close()
 	if cutOff, calls := stop(t, clone), u.take(); !slices.Equal(calls, []string{"/receipt"}) || cutOff != "" {
 		t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
+	}
+}
+
+func TestBufferOutlastsAHandlerThatCannotBeInterrupted(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J60")
+	s := newUpstream(t).subject(t, "")
+	s.fn.Grace = 50 * time.Millisecond
+	for _, uri := range []string{"/spin", "/hang?on=cond"} {
+		clone := s.clone(t)
+		get(t, clone, "/basket?buyer=ann")
+		<-overrun(t, clone, uri)
+		if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
+			bug.Errorf("after %s the buyer is no longer waiting to be sent", uri)
+		}
 	}
 }
