@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -155,4 +156,23 @@ func TestANodeWhoseDrainEndsAStreamPassesItsRightOn(t *testing.T) {
 			t.Errorf("it left with %d rights", rights.Count)
 		}
 	}
+}
+
+func TestAStreamThatADrainCutsIsReported(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "go", []int{2})
+	feed := s.function("feed")
+	feed.Quota, feed.StreamGrace = 1, time.Second
+	s.deploy(feed)
+	s.place("feed", "s0-n0")
+	response, err := client.Get(s.Nodes[1].GatewayURL() + "/function/feed/?flush=1&last=" + s.newStop("never").url)
+	must(t, err)
+	defer response.Body.Close()
+	clustertest.Eventually(t, func() error { return s.Client().ForceDrain(t.Context(), "s0-n1", patience) })
+	clustertest.Eventually(t, func() error {
+		if said := s.run("events"); !strings.Contains(said, "open streams: 1") {
+			return fmt.Errorf("the events are:\n%s", said)
+		}
+		return nil
+	})
 }

@@ -73,7 +73,7 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 		return dispatch.Answer{}, overShare
 	}
 	if call.hasBody {
-		request.Body = call.enter(g.streams, 0).up.watch(call.body)
+		request.Body = call.enter(f, 0).up.watch(call.body)
 		if body, ok := call.body.(interface{ Moved() }); ok {
 			request.Moved = body.Moved
 		}
@@ -132,7 +132,7 @@ func (f *Function) holdForPeer(call *peerCall, answer dispatch.Answer) bool {
 		if !g.streams.admits(clientOf(call.request)) {
 			return false
 		}
-		call.enter(g.streams, len(answer.Response))
+		call.enter(f, len(answer.Response))
 	}
 	f.chargeInstance(call.stream, answer.Body)
 	return true
@@ -165,13 +165,13 @@ func (c *peerCall) bytes() int64 {
 }
 
 // enter leaves a drain to the pool, which has the instance.
-func (c *peerCall) enter(room *streamRoom, headBytes int) *openStream {
-	s := &openStream{client: clientOf(c.request), fixed: c.bytes() + int64(headBytes), grace: -1}
+func (c *peerCall) enter(f *Function, headBytes int) *openStream {
+	s := &openStream{pool: f.pool, client: clientOf(c.request), fixed: c.bytes() + int64(headBytes), grace: -1}
 	s.abort = func() {
 		go s.up.abort()
 		go s.down.abort()
 	}
-	room.enter(s)
+	f.gateway.streams.enter(s)
 	c.stream = s
 	return s
 }
