@@ -171,10 +171,15 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 	if len(*dr.loop.functions.Load()) > 0 {
 		pause(2 * rules.PlanningRound) // one for new planners to take over
 		await("other nodes to get its images", rules.ImagePatience, func() bool { return !dr.loop.expecting() })
-		relieved, patience := dr.loop.watchRelief()
-		await("its instances' successors to be ready", patience, relieved)
-		d.waitingFor.Store(new("another node to be in service"))
-		for !dr.stopping.Load() && len(dr.recipients(ctx)) == 0 && pause(rules.PlanningRound) {
+		for ctx.Err() == nil && !poll.Closed(dr.catalog.Done()) {
+			relieved, patience := dr.loop.watchRelief()
+			await("its instances' successors to be ready", patience, relieved)
+			obstacle := dr.obstacle(ctx)
+			if obstacle == "" {
+				break
+			}
+			for d.waitingFor.Store(&obstacle); pause(rules.PlanningRound) && dr.obstacle(ctx) == obstacle; {
+			}
 		}
 		dr.enter(rules.Unlisted)
 		pause(rules.PlanningRound)
@@ -210,6 +215,22 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 			gap = rules.PlanningRound
 		}
 	}
+}
+
+// obstacle words what must happen before the node may end its instances, however long that takes. A node that stops has none.
+func (dr *drainer) obstacle(ctx context.Context) string {
+	if dr.stopping.Load() {
+		return ""
+	}
+	var function string
+	dr.loop.do(func() { function = dr.loop.rules.Irreplaceable() })
+	if function != "" {
+		return fmt.Sprintf("other nodes to start %s, which they fail to; `forktree events` says why, and `forktree node stop` ends it regardless", function)
+	}
+	if len(dr.recipients(ctx)) == 0 {
+		return "another node to be in service"
+	}
+	return ""
 }
 
 func (dr *drainer) holdsAWholeQuota() bool {

@@ -19,3 +19,8 @@ func (r *Relief) Check(now time.Duration, ready int, o Outlook) (relieved bool) 
 	}
 	return ready == 0 || o.Lasting >= max(1, o.FleetWanted) || now >= r.startingAt+reliefSettles
 }
+
+// SuccessorsFail reports whether a draining node's ready instances are needed, and others have the rights but fail to replace them.
+func (o Outlook) SuccessorsFail(ready int) bool {
+	return ready > 0 && o.Lasting < min(o.FleetWanted, o.FleetHeld-ready) && (o.Refusal != "" || o.Overdue > 0)
+}

@@ -1,6 +1,6 @@
 # J1001: a drain ends the only working instance and reports success, though every successor has failed to start
 
-Open. Found by a model testing the core from outside, at a219218a.
+Found by a model testing the core from outside, at a219218a.
 
 **How it showed.** Run four nodes, and an HTTP host that answers 200. Deploy this as `shop`, with
 `runtime: process`, `command: [node, server.js]`, `port: 8080` and `ready: /`, `quota: 8`, and the host in
@@ -26,3 +26,5 @@ Every request then gets 429 until the host is back: 105 in 11 s in one run. With
 **Cause,** by reading. `Relief.Check` (internal/plan/relief.go) counts a node as relieved once its outlook has shown no start for
 500 ms. That is meant for a full quota, but the check looks at neither rights nor failures. Starts that fail quickly and back off
 look the same. SIGTERM takes the same way.
+
+**Fix and test.** As for J1043, which another model found at the same time.

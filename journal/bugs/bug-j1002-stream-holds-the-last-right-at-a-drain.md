@@ -1,6 +1,6 @@
 # J1002: at a drain, one open stream keeps a function with a quota of 1 down for all of `stream_grace`
 
-Open. Found by a model testing the core from outside, at a219218a.
+Found by a model testing the core from outside, at a219218a.
 
 **How it showed.** Deploy the server of [J1000](bug-j1000-stop-with-a-stream-strands-a-right.md) on four nodes, with `quota: 1`.
 
@@ -16,3 +16,7 @@ left" (docs/streams.md).
 **Cause,** by reading. `hurryStreams` (internal/plan/instances/streams.go) cuts streams short only for a successor in the same
 pool. A draining node's pool wants no instance, so it returns at once. The successor is on another node and needs the right,
 and `shed` (internal/node/drain.go) gives only unused ones.
+
+**Fix.** Once the fleet has no ready instance, and all its rights wait for streams on a draining node, one instance's are cut.
+
+**Test.** `TestStreamsAtADrainDoNotKeepAFunctionsOnlyRight`.

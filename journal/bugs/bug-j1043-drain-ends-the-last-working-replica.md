@@ -1,6 +1,6 @@
 # J1043: a drain ends a function's last working replica though no successor could start, and reports success
 
-Open. Found at a219218a by a model testing the operator's tools from outside.
+Found at a219218a by a model testing the operator's tools from outside.
 
 **How it showed.** Four nodes, with default settings. A server with the default `min` and `quota` loads its prices once, from a
 host under `allow_hosts`, and exits if it cannot:
@@ -19,3 +19,8 @@ other nodes have room.
 **Cause.** `Relief.Check` in `internal/plan` counts the node as relieved once no instance has been starting for 0.5 s. That is
 meant for a full quota, but the pause after a failed start looks the same. `Drain` in `internal/node/drain.go` never asks whether
 the function runs elsewhere. SIGTERM takes the same path.
+
+**Fix.** A drain ends no instance while it is needed, other nodes have rights, and their starts fail or hang. The command then fails,
+and names the function. SIGTERM does not wait for that, since its instances end in any case.
+
+**Test.** `TestDrainKeepsAnInstanceWhoseSuccessorsFailToStart`.

@@ -260,5 +260,6 @@ func (p *Pool) retireAll(why string) {
 		}
 	}
 	p.superviseStarts()
+	p.freeARight()
 	p.host.TendSpare()
 }

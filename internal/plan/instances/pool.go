@@ -8,6 +8,7 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
@@ -61,7 +62,7 @@ type Pool struct {
 	Ceiling     *int // limits the instances beyond what room does; nil is no limit
 	Startable   int  // as in route.Table
 	RunsInFleet bool // some node has a ready instance
-	FleetShort  bool // the nodes together have fewer ready than are wanted
+	Fleet       plan.Outlook
 	Stay        bool // as in pool.Mix
 
 	source   *Source

@@ -119,7 +119,7 @@ func (p *Pool) tendOverdue(want int) int {
 	if p.overdue == 0 {
 		return want
 	}
-	needed := want > p.ready || p.FleetShort || p.Mixed()
+	needed := want > p.ready || p.Fleet.Short() || p.Mixed()
 	blocked := p.starting == 0 && !p.failing() && (!p.mayFork() || len(p.all) >= p.Allowed())
 	for _, in := range slices.Backward(p.all) {
 		if in.overdue && (!needed || blocked) {

@@ -89,3 +89,12 @@ func (p *Pool) hurryStreams(want int) {
 		}
 	}
 }
+
+// freeARight cuts one instance's streams short, if the function is down because all its rights wait for them here.
+func (p *Pool) freeARight() {
+	down := p.Fleet.FleetReady+p.Fleet.Lasting == 0 && p.Fleet.Short()
+	leaving := func(in *Instance) bool { return !in.awaitsStreams() }
+	if down && len(p.all) >= max(1, p.Fleet.FleetHeld) && !slices.ContainsFunc(p.all, leaving) {
+		slices.MinFunc(p.all, bySoonestEnd).Process.CutStreamsShort()
+	}
+}

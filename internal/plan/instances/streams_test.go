@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/quota"
 )
@@ -62,6 +63,18 @@ func TestStreamsLoseTheirGraceOnlyToAFailureOrAnOutage(t *testing.T) {
 		p.Reconcile()
 		if cut := in.Process.(*fakeProcess).cut; cut != c.cut {
 			t.Errorf("retired for cause %d, with others in the fleet %v: cut short is %v", c.cause, c.runsInFleet, cut)
+		}
+	}
+}
+
+func TestStreamsAtADrainDoNotKeepAFunctionsOnlyRight(t *testing.T) {
+	for rights, wantCut := range map[int]bool{1: true, 2: false} {
+		p, in := poolOfOne(1)
+		in.Streams.Opened()
+		p.Fleet = plan.Outlook{FleetHeld: rights, FleetWanted: 1}
+		p.Dismiss("the node is draining")
+		if cut := in.Process.(*pipeliningProcess).cut; cut != wantCut {
+			t.Errorf("with %d rights in the fleet, cut short is %v", rights, cut)
 		}
 	}
 }

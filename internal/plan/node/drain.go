@@ -81,6 +81,16 @@ func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 	}
 }
 
+// Irreplaceable names a function whose instances here have successors that fail to start, or returns "".
+func (n *Node) Irreplaceable() string {
+	for f := range n.eachDeployed {
+		if f.outlook.SuccessorsFail(f.pool.Status().Ready) {
+			return f.name
+		}
+	}
+	return ""
+}
+
 // ShareOut divides rights evenly between nodes.
 func ShareOut(rights int, nodes []string) map[string]int {
 	to := map[string]int{}

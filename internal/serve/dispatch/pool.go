@@ -167,11 +167,11 @@ func (p *Pool) SetStay(stay bool) {
 	p.rules.Stay = stay
 }
 
-// SetFleetShort says whether the nodes together have fewer ready instances than are wanted. It takes effect with the next SetTarget.
-func (p *Pool) SetFleetShort(short bool) {
+// SetFleet takes the lead's view of the function. It takes effect with the next SetTarget or Dismiss.
+func (p *Pool) SetFleet(outlook plan.Outlook) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.rules.FleetShort = short
+	p.rules.Fleet = outlook
 }
 
 // SetKeep says how many ready instances must stay, whatever the target. It takes
