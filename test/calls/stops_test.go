@@ -142,7 +142,7 @@ func TestANodeWhoseDrainEndsAStreamPassesItsRightOn(t *testing.T) {
 	node.Args = append(node.Args, "--drain-timeout=4s", "--drain-delay=0s")
 	clustertest.Restart(t, node)
 	feed := s.function("feed")
-	feed.Quota = 1
+	feed.Quota, feed.Grace, feed.Env["AT_END"] = 1, 2*time.Second, "last="+s.newStop("hook").url // it uses all its grace
 	s.deploy(feed)
 	s.place("feed", node.Name)
 	response, err := client.Get(s.Nodes[0].GatewayURL() + "/function/feed/?flush=1&last=" + s.newStop("never").url)
