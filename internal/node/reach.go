@@ -3,7 +3,7 @@ package node
 import "slices"
 
 // syncReach shows operators and load balancers what the node cannot reach. It
-// stays ready while it can serve any function, unless a check names the one that it is about.
+// stays ready while it can serve any public function, unless a check names the one that it is about.
 func (l *loop) syncReach(visited []*function) {
 	nodes, sites := l.agent.Unreachable()
 	sites = slices.DeleteFunc(slices.Clone(sites), l.catalog.View().SiteIsOut)
@@ -20,5 +20,14 @@ func (l *loop) syncReach(visited []*function) {
 			l.unservable[f] = true
 		}
 	}
-	l.gateway.SetCutOff(len(l.unservable) > 0 && len(l.unservable) == len(*l.functions.Load()))
+	l.gateway.SetCutOff(len(l.unservable) > 0 && !l.servesClients())
+}
+
+func (l *loop) servesClients() bool {
+	for _, f := range *l.functions.Load() {
+		if !l.unservable[f] && !f.record.Spec.Private {
+			return true
+		}
+	}
+	return false
 }

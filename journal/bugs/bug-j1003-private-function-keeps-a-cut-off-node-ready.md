@@ -1,6 +1,6 @@
 # J1003: a cut-off node that can run only a private function passes `/readyz`, and refuses every client
 
-Open. Found by a model testing the core from outside, at a219218a.
+Found by a model testing the core from outside, at a219218a.
 
 **How it showed.** Run four nodes, of which n0 to n2 are voters, each in a network namespace. A cut drops all packets
 between nodes, and none of clients or commands. Any two servers will do.
@@ -19,3 +19,7 @@ function". No client can ask for a private one, and here its only caller cannot 
 **Cause,** by reading. `syncReach` (internal/node/reach.go) fails the check only if all functions are unservable, and counts the
 private ones among them. `unreadyFor` (internal/serve/gateway/health.go) also ignores `private`: `/readyz?function=pricing` gave a
 client 200, where an unknown name gives 404.
+
+**Fix.** Only public functions keep a node ready, and a check that names a private one gets 404.
+
+**Test.** `TestCutOffNodeMisleadsNeitherABalancerNorANewToken`.

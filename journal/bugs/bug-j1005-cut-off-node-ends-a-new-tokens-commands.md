@@ -1,6 +1,6 @@
 # J1005: while the first node of a login is cut off, commands are told that the cluster does not have a new token
 
-Open. Found by a model testing the core from outside, at a219218a.
+Found by a model testing the core from outside, at a219218a.
 
 **How it showed.** Run four nodes, of which n0 to n2 are voters, each in a network namespace. A cut drops all packets
 between nodes, and none of clients or commands.
@@ -18,3 +18,8 @@ there", and work on the other nodes (docs/operations.md).
 
 **Cause,** by reading. `byBearer` (internal/control/api/guard.go) answers "unauthenticated" from the cache, before `confirm` has found that
 the node cannot tell. `pick` (internal/control/api/client/failover.go) takes that code from one node as final.
+
+**Fix.** A command gives up on its token only once three nodes, or all, have refused it. So a wrong token can leave three entries in
+the audit log, and a cut that takes the first three nodes of the list still misleads.
+
+**Test.** `TestCutOffNodeMisleadsNeitherABalancerNorANewToken`.

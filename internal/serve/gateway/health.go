@@ -45,7 +45,7 @@ func (g *Gateway) unreadyFor(uri string) *problem {
 	_, rawQuery, _ := strings.Cut(uri, "?")
 	query, _ := url.ParseQuery(rawQuery) // what can be read of it
 	for _, name := range query["function"] {
-		if f := g.directory.Load().functions[name]; f == nil {
+		if f := g.directory.Load().functions[name]; f == nil || f.spec.Load().Private {
 			return unknownFunction
 		} else if f.cutOff.Load() {
 			return cutOff

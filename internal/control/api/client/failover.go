@@ -39,6 +39,7 @@ func (c *Client) pick(ctx context.Context) (*Node, error) {
 	replies := make(chan reply, len(c.nodes))
 	failure := errors.New("no address is known")
 	var lastResort *Node
+	var refusals []reply
 	for asked, failed := 0, 0; failed < len(c.nodes); {
 		if asked < len(c.nodes) {
 			node := c.nodes[asked]
@@ -53,8 +54,12 @@ func (c *Client) pick(ctx context.Context) (*Node, error) {
 			switch {
 			case r.stopping:
 				lastResort = r.node
-			case r.err == nil || connect.CodeOf(r.err) == connect.CodeUnauthenticated || errors.Is(r.err, ErrNotAToken):
+			case r.err == nil || errors.Is(r.err, ErrNotAToken):
 				return r.node, r.err
+			case connect.CodeOf(r.err) == connect.CodeUnauthenticated: // one that is cut off has not heard of a new token
+				if refusals = append(refusals, r); len(refusals) == attempts {
+					return r.node, r.err
+				}
 			default:
 				failure = fmt.Errorf("%s: %w", r.node.URL, r.err)
 			}
@@ -66,6 +71,9 @@ func (c *Client) pick(ctx context.Context) (*Node, error) {
 	}
 	if lastResort != nil {
 		return lastResort, nil
+	}
+	if len(refusals) > 0 {
+		return refusals[0].node, refusals[0].err
 	}
 	return nil, fmt.Errorf("%w (%v)", ErrUnreachable, failure)
 }
