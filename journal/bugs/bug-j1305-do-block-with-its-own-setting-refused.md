@@ -1,6 +1,5 @@
 # J1305: a `DO` block that makes a setting for its own use is refused
 
-Open.
 
 Found by a model trying to break the fixes.
 
@@ -12,3 +11,7 @@ regression from the fix of T10.
 **The promise.** Results are pgx's, and only a lone statement that leaves state is refused.
 
 **Cause.** `codeOf` (internal/abi/sqltext/sqltext.go) drops a block's semicolons, so `LeavesState` takes a `set_config` anywhere in it for the last statement.
+
+**Fix.** Only locks count inside a `DO` block.
+
+**Test.** `TestLeavesState`.

@@ -92,3 +92,22 @@ func TestSettingOfATransactionReachesNoOtherBorrowerBehindAPooler(t *testing.T) 
 		bug.Errorf("another instance has the setting")
 	}
 }
+
+func TestSettingThatAnotherClientOfAPoolerHasResetStaysReset(t *testing.T) {
+	n := behindPgBouncer(t, "transaction", "")
+	n.fn.DatabaseConnections = 3
+	l, bug := n.start("r", false), testenv.KnownBug(t, "J1308")
+	other, err := n.start("another", false).Conn(t.Context())
+	must(t, err)
+	defer other.Close()
+	run(t, other, "SET search_path = archive")
+	first, err := l.Conn(t.Context())
+	must(t, err)
+	must(t, first.PingContext(t.Context())) // for which the node opens a session
+	run(t, other, "SET search_path = shop")
+	must(t, first.Close())
+	n.await(1, "state = 'idle' AND query LIKE 'SELECT set_config%'")
+	if ask(t, l, "SHOW search_path") == "archive" {
+		bug.Errorf("the node has brought it back")
+	}
+}

@@ -49,7 +49,7 @@ func isPlain(text string) bool {
 		(!mentions("set") || strings.HasPrefix(text, "update") && !mentions(";"))
 }
 
-// codeOf leaves out what does not run. Of a DO block it keeps the words, as part of one statement.
+// codeOf leaves out what does not run. Of a DO block it keeps only the calls that lock and unlock.
 func codeOf(text string) string {
 	var code strings.Builder
 	for at := inert().FindStringIndex(text); at != nil; at = inert().FindStringIndex(text) {
@@ -59,7 +59,7 @@ func codeOf(text string) string {
 		if found[0] == '$' {
 			var body string
 			if body, text, _ = strings.Cut(text, found); doBlock().MatchString(before) {
-				code.WriteString(strings.ReplaceAll(codeOf(body), ";", " "))
+				code.WriteString(strings.Join(locking().FindAllString(codeOf(body), -1), " "))
 			}
 		} else if slices.Contains([]string{"'f'", "'false'", "'off'", "'no'", "'0'"}, found) {
 			code.WriteString("false ")

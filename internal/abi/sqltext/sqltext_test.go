@@ -36,6 +36,7 @@ func TestLeavesState(t *testing.T) {
 		"CREATE FUNCTION f() RETURNS void AS $f$ SELECT pg_advisory_lock(7) $f$":       false,
 		"SELECT set_config('a.b', '1', true), coalesce(null, false)":                   false,
 		"INSERT INTO temp VALUES (1)":                                                  false,
+		"DO $$ BEGIN PERFORM set_config('a.b', '1', false); DELETE FROM t; END $$":     false,
 	} {
 		if LeavesState(text) != want {
 			t.Errorf("%q: got %v", text, !want)
