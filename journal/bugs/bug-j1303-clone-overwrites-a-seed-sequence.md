@@ -1,6 +1,5 @@
 # J1303: a clone overwrites the program's own NumPy `SeedSequence`
 
-Open.
 
 Found by a model trying to break the fixes.
 
@@ -12,3 +11,7 @@ clone gives another seed and another order. Without the draw from `jitter` they 
 
 **Cause.** `renew` in `_watch_numpy` (internal/runtime/process/reseed/agents/python/sitecustomize.py) calls `bits._seed_seq.__init__()`. That object is the one that
 the program passed in, and not a copy.
+
+**Fix.** A sequence of seeds is renewed only if `default_rng` or a copy made it.
+
+**Test.** `TestEveryWayToDrawDiffersInEachClone`.

@@ -1,6 +1,5 @@
 # J1306: after `numpy.random.set_bit_generator`, all clones draw the same numbers
 
-Open.
 
 Found by a model trying to break the fixes.
 
@@ -11,3 +10,7 @@ Two clones gave the same first id, in both runs and at a219218a. Without that ca
 
 **Cause,** by reading. `_watch_numpy` (internal/runtime/process/reseed/agents/python/sitecustomize.py) arms the lock of the first bit generator. The call replaces
 both, and nothing arms the new lock.
+
+**Fix.** The agent watches the bit generator that is put in place, and leaves seeding to NumPy's own function.
+
+**Test.** `TestEveryWayToDrawDiffersInEachClone`.

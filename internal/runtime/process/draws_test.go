@@ -16,6 +16,7 @@ rng, held = np.random.default_rng(), np.random.default_rng(1)
 bits, method, twin, thawed = held.bit_generator, held.random, copy.deepcopy(rng), pickle.loads(pickle.dumps(rng))
 assert twin.random() == thawed.random() == rng.random()
 other = np.random.default_rng(np.random.Philox(7))
+root = np.random.SeedSequence(9); lent = np.random.default_rng(root)
 def reset():
     rng.bit_generator.state = np.random.PCG64(3).state
     return rng.random()
@@ -30,7 +31,8 @@ fixed = lambda *values: values[-1]
 ways = """np.random.sample() np.random.ranf() np.random.randn() np.random.bytes(8) np.random.permutation(15) np.random.get_state()[1][9]
 np.random.mtrand._rand.uniform() np.random.mtrand.rand() rng.bit_generator.random_raw() rng.bit_generator.jumped().random_raw()
 rng.integers(1<<60) rng.permutation(15) rng.choice(1<<40) bits.random_raw() method() twin.random() thawed.random() other.random()
-copy.deepcopy(rng).random() np.random.Generator(bits).random() fixed(reset()) fixed(np.random.mtrand._rand.seed(4),np.random.rand())
+copy.deepcopy(rng).random() np.random.Generator(bits).random() fixed(reset())
+lent.random() fixed(lent.random(),np.random.default_rng(root).random()) fixed(np.random.mtrand._rand.seed(4),np.random.rand())
 fixed(copy.deepcopy(rng).random()==rng.random()or(rng.random()))""".split()`
 
 const rubyWays = `require 'socket'
@@ -58,6 +60,8 @@ func TestEveryWayToDrawDiffersInEachClone(t *testing.T) {
 			_, err := os.Stat("/usr/lib/python3/dist-packages/numpy")
 			testenv.Need(t, err == nil, "python3-numpy")
 			expectDraws(t, warmUnruly(t, numpyWays), python(`answer = "".join(map(apart, ways))`))
+			expectDraws(t, warmUnruly(t, numpyWays+"\nnp.random.set_bit_generator(np.random.PCG64()); np.random.randn()"),
+				pythonsDraws("replaced=np.random.randn(), fixed=(np.random.seed(4), np.random.rand())"))
 		},
 		"Ruby": func(t *testing.T) {
 			testenv.Tool(t, "ruby")

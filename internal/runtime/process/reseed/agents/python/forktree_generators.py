@@ -135,10 +135,12 @@ def _watch_numpy(module, note_seed, is_due):
     shared.__init__()
     origin = shared._bit_generator.lock
     origin.arm(shared.seed, False)
+    plain_seed = module.seed
 
     @functools.wraps(shared.seed)
     def seed(seed=None):
-        shared.seed(seed)
+        note_seed(origin, True)
+        plain_seed(seed)
         note_seed(origin, seed is not None)
 
     @functools.wraps(shared.set_state)
@@ -168,10 +170,10 @@ def _watch_numpy(module, note_seed, is_due):
     readers = {name: locked(getattr(plain, name)) for name in ("__reduce__", "spawn") if hasattr(plain, name)}
     watched = type("Generator", (plain,), {**readers, "bit_generator": property(locked(bits_of)), "__module__": plain.__module__})
 
-    def watch(bits: Any, chosen: bool) -> Any:
+    def watch(bits: Any, chosen: bool, owns_seeds: bool = True) -> Any:
         def renew() -> None:
             bits.state = type(bits)().state
-            if isinstance(bits._seed_seq, module.SeedSequence):  # from which it spawns
+            if owns_seeds and isinstance(bits._seed_seq, module.SeedSequence):  # from which it spawns
                 bits._seed_seq.__init__()
 
         if isinstance(bits.lock, RenewingLock) and not bits.lock._forktree_generation:
@@ -181,7 +183,21 @@ def _watch_numpy(module, note_seed, is_due):
     @functools.wraps(make)
     def default_rng(seed=None):
         made = make(seed)
-        return made if made is seed else watch(made.bit_generator, seed is not None)
+        lent = isinstance(seed, (module.SeedSequence, module.BitGenerator))  # the program may seed others from that sequence
+        return made if made is seed else watch(made.bit_generator, seed is not None, not lent)
+
+    def set_bit_generator(bitgen: Any) -> None:
+        def renew() -> None:
+            bitgen.state = type(bitgen)().state
+            shared.__init__(bitgen)  # which drops a number that was drawn ahead
+
+        nonlocal origin
+        shared.__init__(bitgen)
+        origin = bitgen.lock
+        origin.arm(renew, True)
+
+    if hasattr(module, "set_bit_generator"):
+        module.set_bit_generator = set_bit_generator
 
     pickling = importlib.import_module("numpy.random._pickle")
     remake = pickling.__generator_ctor
