@@ -1,6 +1,5 @@
 # J1302: a worker beside a server that outlasts its grace gets no SIGTERM, and loses confirmed orders
 
-Open.
 
 Found by a model trying to break the fixes.
 
@@ -13,3 +12,7 @@ lost all 20 confirmed orders, in both runs, with a `work-cut-off` event. At a219
 
 **Cause.** `termination.advance` (internal/runtime/process/warden/termination.go) signals the other processes only once all that serve have ended, with no limit in
 time. If a server lingers, they get only the SIGKILL at the end of the grace.
+
+**Fix.** The others wait for the server for half of `grace` at most.
+
+**Test.** `TestWorkerBesideAServerThatNeverEndsGetsItsSIGTERM`.

@@ -1,6 +1,5 @@
 # J1304: a replica that listens on its host name is no longer at `localhost`
 
-Open.
 
 Found by a model trying to break the fixes.
 
@@ -13,3 +12,7 @@ revision changes with its node.
 
 **Cause.** `launchReplica` (internal/runtime/process/cold.go) now gives the host name the private address in place of 127.0.0.1. The node's `Dial` tries both, so the
 deploy notices nothing.
+
+**Kept, as a cost of [S1](bug-s1-one-address-for-all-instances.md).** A name cannot lead both to an address of the replica's own and to
+127.0.0.1, and repeated ids are worse than a refused connection, which shows at once. A container behaves the same. The changelog has
+the upgrade step.

@@ -11,3 +11,5 @@ way still has the fault of S1. Only the addresses were compared.
 **The promise.** Any program runs correctly as replicas, and each instance has a private address.
 
 **Cause,** by reading. `addRoute` (internal/runtime/process/jail/peer.go) adds a local route with no preferred source, so the kernel takes the destination for the source.
+
+**Test.** `TestSocketToAHostShowsTheInstancesOwnAddress`, an expected failure. No fix has been tried.

@@ -12,5 +12,5 @@ and the others when they have ended. See `warden/termination.go`.
 
 **Test.** `TestProcessesThatAServerStillNeedsOutlastItsStartScript`, in replicas and clones.
 
-**Cost, and what failed.** A process beside the server has only what the server leaves of `grace`. Signalling all orphans together was
+**Cost, and what failed.** A process beside the server may have only half of `grace`. Signalling all orphans together was
 not enough: it ends a proxy beside the server, or the reader of its log.

@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // ownAddresses lists those of the interfaces, as SIOCGIFCONF has them, less loopback's.
@@ -60,5 +61,17 @@ func TestLookupForIPv4AloneFindsAnAllowedHost(t *testing.T) {
 		if got := ask(t, in, python(lookup)); !strings.HasPrefix(got, "127.70.") {
 			t.Errorf("got %q", got)
 		}
+	}
+}
+
+func TestSocketToAHostShowsTheInstancesOwnAddress(t *testing.T) {
+	t.Parallel()
+	fn, artifact := unrulyFolder(t, "pass")
+	fn.AllowHosts = []string{"10.1.2.3:5432"} // to connect a UDP socket sends nothing
+	s, bug := packaged(t, fn, artifact), testenv.KnownBug(t, "J1307")
+	in := s.replica(s.whole())
+	got := ask(t, in, python(`probe = socket.socket(type=socket.SOCK_DGRAM); probe.connect(("10.1.2.3", 5432)); answer = probe.getsockname()[0]`))
+	if own := ask(t, in, python(ownAddresses)); got != own {
+		bug.Errorf("it shows %s, and not %s", got, own)
 	}
 }

@@ -79,7 +79,7 @@ func (in *instance) terminate() {
 		}
 		in.cell.Kill(errGraceOver)
 	}).Stop()
-	order := warden.Order{Terminate: true, Serving: slices.Collect(maps.Keys(in.listeners().onPort))}
+	order := warden.Order{Terminate: true, Serving: slices.Collect(maps.Keys(in.listeners().onPort)), HeadStart: in.fn.Grace / 2}
 	in.ordering.Lock()
 	_, _ = in.cell.Run(in.runtime.ctx, order) // fails only if the cell is gone
 	in.ordering.Unlock()

@@ -59,3 +59,27 @@ os.remove("/tmp/outbox"); time.sleep(600)`, port)
 	}
 	inParallel(t, cases)
 }
+
+func TestWorkerBesideAServerThatNeverEndsGetsItsSIGTERM(t *testing.T) {
+	t.Parallel()
+	receipts, host, port := upstream(t)
+	fn, artifact := unrulyFolder(t, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)
+while not os.path.exists("/tmp/works"): time.sleep(0.02)`)
+	fn.AllowHosts, fn.Grace = []string{host}, 20*time.Second
+	fn.Command = []string{"sh", "-c", `/usr/bin/python3 -c "$WORKER" & /usr/bin/python3 server.py; true`}
+	fn.Env["WORKER"] = fmt.Sprintf(`import os, signal, socket
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]); os.mknod("/tmp/works"); signal.sigwait([signal.SIGTERM])
+if os.path.exists("/tmp/order"): socket.create_connection(("localhost", %d)).sendall(b"order")
+os.kill(-1, signal.SIGKILL)`, port)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	expect(t, in, `os.mknod("/tmp/order")`, "")
+	in.Stop()
+	if <-in.Gone(); in.CutOff() != "" {
+		t.Fatal(in.CutOff())
+	}
+	receipts.SetDeadline(time.Now().Add(time.Minute))
+	if got, err := io.ReadAll(must(receipts.Accept())); string(got) != "order" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

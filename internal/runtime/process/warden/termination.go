@@ -2,6 +2,7 @@ package warden
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,11 +12,14 @@ import (
 // A process that has a parent is left to that parent, which may still need it. The others are
 // signalled once each: first those that serve or are above one that does, and when all of those
 // have ended, the rest, such as a proxy beside the server or the reader of its log.
-type termination struct{ serving, signalled map[int]bool }
+type termination struct {
+	serving, signalled map[int]bool
+	othersBy           time.Time // when the rest get theirs even so, since a server may never end
+}
 
-func newTermination(listeners []int) *termination {
-	t := &termination{serving: map[int]bool{}, signalled: map[int]bool{}}
-	for _, pid := range listeners {
+func newTermination(order Order) *termination {
+	t := &termination{serving: map[int]bool{}, signalled: map[int]bool{}, othersBy: time.Now().Add(order.HeadStart)}
+	for _, pid := range order.Serving {
 		for ; pid > 1; pid = parentOf(pid) {
 			t.serving[pid] = true
 		}
@@ -26,7 +30,8 @@ func newTermination(listeners []int) *termination {
 // advance is for whenever a process may have lost its parent.
 func (t *termination) advance() {
 	due := slices.DeleteFunc(serversProcesses(), func(pid int) bool { return parentOf(pid) != 1 })
-	if serving := slices.DeleteFunc(slices.Clone(due), func(pid int) bool { return !t.serving[pid] }); len(serving) > 0 {
+	if serving := slices.DeleteFunc(slices.Clone(due), func(pid int) bool { return !t.serving[pid] }); len(serving) > 0 &&
+		time.Now().Before(t.othersBy) {
 		due = serving
 	}
 	for _, pid := range due {

@@ -57,7 +57,8 @@ type Order struct {
 	// Terminate starts no program, but sends the server's first process SIGTERM.
 	// What outlives that process gets SIGTERM as a termination says, and the warden waits for it.
 	Terminate bool
-	Serving   []int // with Terminate, the processes that listen on the function's port
+	Serving   []int         // with Terminate, the processes that listen on the function's port
+	HeadStart time.Duration // the longest that those have before the others are signalled
 	// Inspect starts no program, but asks for Reply.Held.
 	Inspect bool
 	// Measure starts no program, but asks for Reply.Usage.
@@ -211,7 +212,7 @@ func run(replies *json.Encoder) error {
 				break
 			}
 			if order.Terminate {
-				ending = newTermination(order.Serving)
+				ending = newTermination(order)
 				err = errors.Join(unix.Kill(serverPID, cmp.Or(first.StopSignal, unix.SIGTERM)), replies.Encode(Reply{}))
 				break
 			}
