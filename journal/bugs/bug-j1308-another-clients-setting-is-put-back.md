@@ -14,3 +14,9 @@ end with the `RESET`.
 
 **Cause.** `setUp` (internal/runtime/wasm/pgpool/session.go) takes all that is set in the pooler's session for the pooler's own, as J1031's page says. `clean` sets it
 again after every loan, for as long as the node's session lasts, and the pooler lends the result to all its clients.
+
+**Kept.** J1031 was worse: it needs only a pooler's ordinary `connect_query`, and this needs a client that uses `SET` in transaction
+mode, which misleads the pooler's other clients too while it lasts. To clean settings only after a loan whose text has a `SET` would
+narrow this, but would let a stored function's setting reach the next borrower.
+
+**Test.** `TestSettingThatAnotherClientOfAPoolerHasResetStaysReset`, an expected failure.
