@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
@@ -71,4 +73,28 @@ cached = socket.gethostbyname("a.shop.test")`, port), func(fn *manifest.Function
 	expect(t, in, `answer = ares("resolve4('db.test')")`, `["127.70.0.1"]`)
 	expect(t, in, `answer = ares("resolveSrv('_mongodb._tcp.db.test')")`, `[{"name":"a.shop.test","port":27017,"priority":0,"weight":0}]`)
 	expect(t, in, `answer = ares("resolveTxt('db.test')").count("x")`, "750")
+}
+
+func TestHostIsReachedWhileOneOfItsAddressesIsSilent(t *testing.T) {
+	t.Parallel()
+	host := must(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 9, 0, 1)}))
+	defer host.Close()
+	port := host.Addr().(*net.TCPAddr).Port
+	// A listener whose queue is full answers nothing. Being nearer, its address comes first.
+	silent := must(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
+	defer syscall.Close(silent)
+	if err := cmp.Or(syscall.Bind(silent, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 9}, Port: port}), syscall.Listen(silent, 0)); err != nil {
+		t.Fatal(err)
+	}
+	defer must(net.Dial("tcp", fmt.Sprint("127.0.0.9:", port))).Close()
+
+	r := process.New(process.Config{Resolver: startDNS(t, "--host-record=db.test,127.0.0.9", "--host-record=db.test,127.9.0.1")})
+	defer r.Close()
+	fn, artifact := unrulyFolder(t, "pass")
+	fn.AllowHosts = []string{fmt.Sprint("db.test:", port)}
+	s, _, err := tryPackage(t, r, fn, artifact)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s.replica(s.whole()), fmt.Sprintf(`for _ in range(2): socket.create_connection(("db.test", %d), timeout=4.9)`, port), "")
 }

@@ -263,7 +263,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		return
 	}
 	defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
-	outside, err := (&net.Dialer{Timeout: dialTimeout, Resolver: s.relay.Resolver}).DialContext(s.ctx, "tcp", target)
+	outside, err := s.relay.dialHost(s.ctx, target)
 	if err != nil {
 		g.refuse(first)
 		return
