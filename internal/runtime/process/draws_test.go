@@ -2,6 +2,7 @@ package process_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/testkit/testenv"
@@ -63,9 +64,35 @@ func TestEveryWayToDrawDiffersInEachClone(t *testing.T) {
 			expectDraws(t, warmUnruly(t, numpyWays+"\nnp.random.set_bit_generator(np.random.PCG64()); np.random.randn()"),
 				pythonsDraws("replaced=np.random.randn(), fixed=(np.random.seed(4), np.random.rand())"))
 		},
+		"a function that Node.js compiled in a context": func(t *testing.T) {
+			const source = `const vm = require('vm'), draw = vm.compileFunction('return Math.random()', [], {parsingContext: vm.createContext()});
+draw();
+require('http').createServer((q, r) => r.end(q.url === '/draw' ? 'drawn ' + draw() + '\n' : '')).listen(8080);`
+			expectDraws(t, must(deploySource(t, "server.js", source, "", []string{testenv.Tool(t, "node"), "server.js"})), drawPath)
+		},
 		"Ruby": func(t *testing.T) {
 			testenv.Tool(t, "ruby")
 			expectDraws(t, must(deploySource(t, "server.rb", rubyWays, "", []string{"ruby", "server.rb"})), drawPath)
+		},
+	})
+}
+
+func TestGeneratorsThatNoAgentStandsBeforeDifferInEachClone(t *testing.T) {
+	differ := func(t *testing.T, s *subject, draw []byte) {
+		bug := testenv.KnownBug(t, "S9")
+		if first := ask(t, s.clone(s.whole()), draw); first == "" {
+			t.Error("nothing was drawn")
+		} else if first == ask(t, s.clone(s.whole()), draw) {
+			bug.Errorf("two clones drew %s", first)
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"the C library's own handle": func(t *testing.T) {
+			differ(t, warmUnruly(t, "pass"), python(`answer = ctypes.CDLL("libc.so.6").rand()`))
+		},
+		"PHP's lcg_value": func(t *testing.T) {
+			source := strings.ReplaceAll(drawingPHP, "mt_rand", "lcg_value")
+			differ(t, must(deploySource(t, "server.php", source, "", []string{testenv.Tool(t, "php"), "server.php"})), drawPath)
 		},
 	})
 }

@@ -67,6 +67,9 @@ public class Seeded {
         var all = new TreeMap<String, java.util.random.RandomGenerator>(Map.of("nanos", new Random(System.nanoTime()), "later", later, "sha1prng", drawn,
                 "splittable", new SplittableRandom(drawn.nextLong()), "keyed", keyed, "constant", new Random(42), "split", new SplittableRandom(1).split(),
                 "factory", java.util.random.RandomGeneratorFactory.getDefault().create(42)));
+        var saved = new java.io.ByteArrayOutputStream();
+        new java.io.ObjectOutputStream(saved).writeObject(new Random(7));
+        all.put("loaded", (Random) new java.io.ObjectInputStream(new java.io.ByteArrayInputStream(saved.toByteArray())).readObject());
         Random reused = new Random();
         var server = com.sun.net.httpserver.HttpServer.create(new java.net.InetSocketAddress("127.0.0.1", 8080), 0);
         server.createContext("/", exchange -> {

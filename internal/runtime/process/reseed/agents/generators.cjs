@@ -46,12 +46,20 @@ const install = new vm.Script(`(draw) => {
   try { if (\`\${Math.random}\`.includes('[native code]')) Math.random = random; } catch {}
 }`);
 const seen = new WeakSet();
-replace(vm.Script.prototype, 'runInContext', (original) => function (context, ...rest) {
+const { runInContext } = vm.Script.prototype;
+function enter(context) {
   if (Object(context) === context && vm.isContext(context) && !seen.has(context)) {
     seen.add(context);
-    original.call(install, context)(random);
+    runInContext.call(install, context)(random);
   }
+}
+replace(vm.Script.prototype, 'runInContext', (original) => function (context, ...rest) {
+  enter(context);
   return original.call(this, context, ...rest);
+});
+replace(vm, 'compileFunction', (original) => (...args) => {
+  enter(args[2] && args[2].parsingContext);
+  return original(...args);
 });
 
 // Node.js draws ahead for these. The originals still check the arguments.

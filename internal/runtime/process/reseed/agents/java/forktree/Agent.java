@@ -95,6 +95,7 @@ public final class Agent implements ClassFileTransformer {
         switch (String.valueOf(name)) {
             case RANDOM:
                 return new Patch().watchAfter("<init>()V").seedAfter("<init>(J)V", "seeded").seedAfter("setSeed(J)V", "seeded")
+                        .seedAfter("readObject(Ljava/io/ObjectInputStream;)V", "seeded")
                         .callBefore("next(I)I", "random").callBefore("nextGaussian()D", "random");
             case LOCAL:
                 return new Patch().filterResult("nextSeed()J", "shift");
