@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestQueriesBesideTransactionsDoNotDeadlock(t *testing.T) {
@@ -89,4 +91,20 @@ func TestASessionThatEndedWhileIdleIsReplaced(t *testing.T) {
 	must(t, err)
 	n.await(0, "true")
 	must(t, l.Ping())
+}
+
+func TestBorrowersWithOpenRowsCanEachAskASecondQuestion(t *testing.T) {
+	n, bug := newNode(t, 2), testenv.KnownBug(t, "T4")
+	n.fn.Timeout = 30 * time.Second
+	first, second := n.start("r", false), n.start("r", false)
+	must(t, first.Ping())
+	rows, err := first.Query("SELECT generate_series(1, 2)")
+	must(t, err)
+	defer rows.Close()
+	if others, err := second.Query("SELECT generate_series(1, 2)"); err == nil { // which should have had to wait
+		defer others.Close()
+	}
+	if err := first.QueryRow("SELECT 1").Scan(new(int)); err != nil {
+		bug.Errorf("%v", err)
+	}
 }

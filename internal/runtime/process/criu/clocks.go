@@ -118,13 +118,25 @@ func (s *splitter) prepareTimers() (timed []string, err error) {
 		if advance(image, 0) {
 			timed = append(timed, name)
 		}
-		if thread, ok := image.Entries[0].Message.(*core.CoreEntry); ok && interruptWait(thread) {
+		thread, _ := image.Entries[0].Message.(*core.CoreEntry)
+		if silenced := silenceOrphanedTimers(thread, paths); interruptWait(thread) || silenced {
 			if err := s.encode(name, image); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return timed, nil
+}
+
+// silenceOrphanedTimers takes the images of all threads. The kernel would refuse to make a timer for one that has ended.
+func silenceOrphanedTimers(process *core.CoreEntry, threads []string) (changed bool) {
+	const notifyNone, notifyThread = 1, 4 // SIGEV_NONE and SIGEV_THREAD_ID
+	for _, t := range process.GetTc().GetTimers().GetPosix() {
+		if t.GetItSigevNotify()&notifyThread != 0 && !slices.Contains(threads, path.Join(Images, fmt.Sprintf("core-%d.img", t.GetNotifyThreadId()))) {
+			*t.ItSigevNotify, t.NotifyThreadId, changed = notifyNone, nil, true
+		}
+	}
+	return changed
 }
 
 // interruptWait has a select or ppoll with a timeout fail with EINTR, as CRIU has
