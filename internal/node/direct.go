@@ -64,7 +64,8 @@ func (d directPort) AskNew(ctx context.Context, r catalog.Revision, request []by
 	defer unpin()
 	source := dispatch.Source{Function: r.Spec, Snapshot: r.Snapshot.ID(), Revision: r.Number, Whole: true, CopyBytes: fit.CopyBytes}
 	source.Function.Metrics = ""
-	if fit.ColdOnly || !r.Spec.ClonedAt(d.clock.Now()) || len(d.catalog.View().RotatedSince(r.Spec)) > 0 {
+	view := d.catalog.View()
+	if fit.ColdOnly || !r.Spec.ClonedAt(d.clock.Now()) || len(view.RotatedSince(r.Spec))+len(view.DeletedSince(r.Spec)) > 0 {
 		source = source.AsCold()
 	}
 	return pool.AskNew(ctx, source, request)

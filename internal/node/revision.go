@@ -50,13 +50,17 @@ func (l *loop) newRevision(f *function, listed catalog.Revision) *revision {
 func revisionOf(r *rules.Revision) *revision { return r.Program.(*revision) }
 
 func (r *revision) HoldsFormerSecret() bool {
-	return len(r.loop.catalog.View().RotatedSince(r.Spec)) > 0
+	return len(r.loop.catalog.View().RotatedSince(r.Spec)) > 0 || r.holdsDeletedSecret()
+}
+
+func (r *revision) holdsDeletedSecret() bool {
+	return r.Spec.Holds != nil && len(r.loop.catalog.View().DeletedSince(r.Spec)) > 0
 }
 
 func (r *revision) Fit() rules.Fit {
 	r.askRuntime()
 	fit := rules.Fit{Known: r.fitness.known, Err: r.fitness.Err, OwnBytes: r.fitness.CopyBytes, DirtyBytes: r.Spec.DirtyBudgetBytes}
-	if r.fitness.ColdOnly || !r.Spec.ClonedAt(r.loop.clock.Now()) {
+	if r.fitness.ColdOnly || !r.Spec.ClonedAt(r.loop.clock.Now()) || r.holdsDeletedSecret() {
 		fit.Cold, fit.StartTime, fit.OwnBytes = true, r.Spec.Start.Took, r.Spec.Start.Bytes
 	}
 	return fit

@@ -1,6 +1,6 @@
 # J1042: after a deploy is repeated as its error advises, `rollback` succeeds and leaves the new code serving
 
-Open. Found at a219218a by a model testing the operator's tools from outside.
+Found at a219218a by a model testing the operator's tools from outside.
 
 **How it showed.** On three nodes, deploy a server that answers `stable`. Deploy one that answers `new` through a TCP proxy to one
 node's control port, with no other address in `FORKTREE_API`. The proxy delays answers by 0.4 s, and closes as soon as `forktree
@@ -18,3 +18,8 @@ gets only its share.
 **Cause.** `publish` in `internal/control/api/client/client.go` gives that advice. But every snapshot has a new id, so
 `PublishSince` in `internal/control/catalog/function.go` never recognises the same files, and gives them a new `Code`. `promote`
 then makes the first copy `Former`. By reading, `snapshot --input` gets the same advice, and a second run applies its input twice.
+
+**Fix.** The error says to repeat the command only if `forktree revisions` does not list the snapshot. A second deploy of the same
+files is still a further release: operators use one to load new data, and expect `rollback` to undo it.
+
+**Test.** `TestLostAnswerAdvisesARepeatOnlyWhereThatIsSafe`.

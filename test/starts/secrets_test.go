@@ -61,3 +61,13 @@ func TestRotationDuringAnOutageTakesNoDataFromRunningInstances(t *testing.T) {
 		}
 	})
 }
+
+func TestNoInstanceStartsWithADeletedSecret(t *testing.T) {
+	withAKey(t, func(s *shop) {
+		s.run("deploy", s.dir)
+		s.awaitQuote("first 5000revoked")
+		s.run("secret", "delete", "key", "--force")
+		s.must(s.failsWith([]string{"status"}, "deleted secret key"))
+		s.must(s.failsWith([]string{"scale", "shop", "6"}, "there is no secret key"))
+	})
+}

@@ -40,8 +40,8 @@ func newCensus(view *catalog.View, status *apiv1.StatusResponse, now time.Time, 
 	}
 	graph := chain.Graph{}
 	for name, fn := range view.Functions {
-		if len(fn.Spec.Calls) > 0 {
-			graph[name] = fn.Spec.Calls
+		if calls := fn.Serving(now).Calls; len(calls) > 0 {
+			graph[name] = calls
 		}
 	}
 	c.lent = graph.Priorities(func(name string) int { return view.Functions[name].Spec.Priority })

@@ -52,7 +52,7 @@ func (s *Server) write(ctx context.Context, given *apiv1.Command, apply func(con
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	if err = apply(ctx, cmd); err != nil && ctx.Err() != nil {
-		return errorf(connect.CodeUnavailable, "etcd did not confirm the change, which may yet take effect; see `forktree status`, and try again: %w", err)
+		return errorf(connect.CodeUnavailable, "etcd did not confirm the change, which may yet take effect; see `forktree status`, and look whether it has before you repeat it: %w", err)
 	}
 	return commandError(err)
 }

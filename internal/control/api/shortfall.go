@@ -50,9 +50,13 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 			if r.Spec.Clone.Mode == manifest.CloneRefused && fn.InUse(r.Number) {
 				add(true, "revision %d of %s runs as replicas, since it does not meet the rules of `clone:`; deploy it again", r.Number, name)
 			}
+			if gone := c.view.DeletedSince(r.Spec); len(gone) > 0 && r.Percent > 0 {
+				add(false, "revision %d of %s can start no instance, and those that run still have the deleted secret %s; set it again, or deploy without it",
+					r.Number, name, strings.Join(gone, " and "))
+			}
 			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
 				cure := "a new snapshot is on its way"
-				if fn.Canary.Revision != 0 {
+				if fn.Canary.Revision != 0 && !r.Spec.HoldsReplacedSecret() {
 					cure = "it gets a new snapshot once the traffic is no longer split"
 				}
 				if failure := c.republishFailure(r); failure != "" {

@@ -101,3 +101,14 @@ func (v *View) rotated(held *manifest.HeldSecrets) (names []string) {
 	}
 	return names
 }
+
+// DeletedSince lists the secrets that a revision's snapshot holds, and that are no longer set.
+func (v *View) DeletedSince(revision manifest.Function) []string {
+	if revision.Holds == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(revision.Holds.SetAt)), func(name string) bool {
+		_, set := v.Secrets[name]
+		return set
+	})
+}

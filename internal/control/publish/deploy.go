@@ -114,7 +114,8 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, c capture
 	defer cancel()
 	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, stored, rollout)
 	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("etcd did not confirm snapshot %s, which may yet be published; see `forktree status`, and deploy again: %w", m.ID().Short(), err)
+		err = fmt.Errorf("etcd did not confirm snapshot %s, which may yet be published; see `forktree status`, "+
+			"and repeat the command only if `forktree revisions` does not list it: %w", m.ID().Short(), err)
 	}
 	return published, err
 }

@@ -123,6 +123,9 @@ func (p *Pool) changeMix(want int) {
 		why = CanaryYielded
 	}
 	p.retireSome(-change.Canary, Surplus, why, p.isCanary)
+	if mix.Outdated > 0 && mix.Live >= mix.Limit && mix.Main.Starting == 0 {
+		p.makeWayForSuccessors(min(mix.Outdated, want-mix.Main.Open-mix.Canary.Open))
+	}
 	if change.Main > 0 && p.source.OnDisk {
 		p.host.Load(p.source)
 		return
@@ -132,6 +135,21 @@ func (p *Pool) changeMix(want int) {
 	}
 	for ; change.Canary > 0 && p.takeRoom(); change.Canary-- {
 		p.host.Fork(p.canary)
+	}
+}
+
+// makeWayForSuccessors ends the streams of up to so many retired instances, whose rights a release needs.
+func (p *Pool) makeWayForSuccessors(count int) {
+	for _, in := range p.all {
+		if in.Retired != "" && !in.awaitsStreams() { // its place is about to be free
+			count--
+		}
+	}
+	for _, in := range p.all {
+		if count > 0 && in.Retired != "" && in.awaitsStreams() && p.remixer.StreamsHadTheirTime(p.host.Now(), in.StreamGrace) {
+			in.Process.CutStreamsShort()
+			count--
+		}
 	}
 }
 

@@ -10,6 +10,9 @@ const (
 	// stayPatience, and the time of two starts, is how long a node's last replica waits for other nodes to replace theirs.
 	stayPatience = 12 * time.Second
 
+	// longestGrace is the most for which streams can hold a release up, and leave it time before takeover.Limit.
+	longestGrace = 30 * time.Second
+
 	// turnsTake is the time in which a node aims to replace its costly clones. It leaves the rest of takeover.Limit for their image.
 	turnsTake = 15 * time.Second
 
@@ -55,12 +58,25 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	if m.Cold {
 		wait = coldNotice
 	}
-	wait = max(wait, m.StreamGrace) // they get it while their instance still serves, since its successor cannot start meanwhile
+	wait = max(wait, streamsWait(m.StreamGrace)) // they get it while their instance still serves, since its successor cannot start meanwhile
 	if m.Cold && m.Stay && m.Outdated == 1 && m.Main.Open+m.Canary.Open == 0 {
 		wait += stayPatience + 2*m.StartTime
 	}
 	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+wait
 	return m.Next(want)
+}
+
+// streamsWait is how long a release waits for streams. If it cannot give them their grace anyway, it leaves more time for turns.
+func streamsWait(grace time.Duration) time.Duration {
+	if grace > longestGrace {
+		return longestGrace / 2
+	}
+	return grace
+}
+
+// StreamsHadTheirTime reports whether the release can wait no longer for streams that are owed so much.
+func (r *Remixer) StreamsHadTheirTime(now, grace time.Duration) bool {
+	return r.outgoing > 0 && now >= r.outgoingSince+streamsWait(grace)
 }
 
 // pace returns how many outdated instances must be replaced at a time, for all to be done within turnsTake.

@@ -80,6 +80,11 @@ func (s startSecrets) withoutReplaced(from Secrets, fn manifest.Function, out *o
 	if fn.Holds == nil {
 		return s, nil, nil
 	}
+	for name := range fn.Holds.SetAt {
+		if _, err := from.Read(name); errors.Is(err, ErrNoSecret) { // it may have been deleted because it leaked
+			return s, nil, err
+		}
+	}
 	s.Env = maps.Clone(s.Env)
 	for variable, name := range fn.SecretEnv {
 		if slices.Contains(fn.Holds.Replaced, name) {

@@ -101,7 +101,8 @@ func (c *Client) publish(ctx context.Context, progress func(step string, done, t
 		return nil, errors.New("the answer ended early")
 	})
 	if errors.Is(err, errNodeLost) {
-		err = fmt.Errorf("%w; the new snapshot may or may not have been published, and deploying again is safe", err)
+		err = fmt.Errorf("%w; the new snapshot may or may not have been published; "+
+			"repeat the command only if `forktree revisions` does not list it, since a second one would be a further release", err)
 	}
 	return published, err
 }

@@ -13,7 +13,7 @@ import (
 
 // ErrUncertain marks the error of a change that may have been made, or may yet
 // be. Even so it is never made after a change to the same thing that began later.
-var ErrUncertain = errors.New("the change may or may not have been made, so run the command again")
+var ErrUncertain = errors.New("the change may or may not have been made")
 
 // Begin returns a client for one change that counts as given now, however long
 // it takes to prepare. Without it, a change counts from its own call.
@@ -30,8 +30,13 @@ func (c *Client) Begin(ctx context.Context) (*Client, error) {
 // command names the change of a client from Begin.
 func (c *Client) command() *apiv1.Command { return &apiv1.Command{Id: rand.Text(), Since: c.since} }
 
-// change sends one command, to further nodes if the first is lost.
-func change[T any](ctx context.Context, c *Client, call func(context.Context, *Node, *apiv1.Command) (T, error)) (result T, err error) {
+// change sends one command that is safe to give twice, to further nodes if the first is lost.
+func change[T any](ctx context.Context, c *Client, call func(context.Context, *Node, *apiv1.Command) (T, error)) (T, error) {
+	return changeOnce(ctx, c, "so run the command again", call)
+}
+
+// changeOnce is change for any command. The advice follows ErrUncertain.
+func changeOnce[T any](ctx context.Context, c *Client, advice string, call func(context.Context, *Node, *apiv1.Command) (T, error)) (result T, err error) {
 	if c, err = c.Begin(ctx); err != nil {
 		return result, err
 	}
@@ -43,7 +48,7 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *N
 		return result, err
 	})
 	if err != nil && unanswered && connect.CodeOf(err) != connect.CodeAborted {
-		err = fmt.Errorf("%w; %w", err, ErrUncertain)
+		err = fmt.Errorf("%w; %w, %s", err, ErrUncertain, advice)
 	}
 	return result, err
 }

@@ -23,7 +23,8 @@ func (c *Client) SetTraffic(ctx context.Context, function string, percents map[i
 
 // Rollback gives all of a function's traffic to the code before.
 func (c *Client) Rollback(ctx context.Context, function string) (*apiv1.RevisionsResponse, error) {
-	return change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.RevisionsResponse, error) {
+	advice := "and a second rollback would go further back; see `forktree revisions " + function + "`, and name the revision that you want"
+	return changeOnce(ctx, c, advice, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.RevisionsResponse, error) {
 		return n.SetTraffic(ctx, &apiv1.SetTrafficRequest{Command: cmd, Function: function, Rollback: true})
 	})
 }
@@ -63,7 +64,8 @@ func (c *Client) preferringStores(ctx context.Context, function string) *Client 
 
 // AddWindow schedules a window, in place of any with the same id.
 func (c *Client) AddWindow(ctx context.Context, window *apiv1.Window) (*apiv1.Window, error) {
-	return change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.Window, error) {
+	advice := "and a second window would add to it; repeat the command with --id " + window.GetId()
+	return changeOnce(ctx, c, advice, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.Window, error) {
 		return n.AddWindow(ctx, &apiv1.AddWindowRequest{Command: cmd, Window: window})
 	})
 }
