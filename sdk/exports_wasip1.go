@@ -81,7 +81,7 @@ func finish(graceMillis, isLast uint32) {
 		requests.HangUp(lane)
 	}
 	grace = fromMillis(graceMillis)
-	finished := !requests.onlyRunaways() && finishWork(grace) && requests.open+requests.cutOff == 0
+	finished := !requests.onlyRunaways() && finishWork(grace) && requests.open+requests.aside == 0
 	if isLast == 0 {
 		return
 	}

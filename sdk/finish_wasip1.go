@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -92,29 +91,10 @@ func (e *ending) await() bool {
 		if host.RunUntil(e.flushAt[0], e.isOver) {
 			return true
 		}
-		if len(e.flushAt) == 1 {
-			unblockFlushHooks()
-		}
 		e.startFlushHooks()
 	}
 	return host.RunUntil(e.deadline, e.isOver)
 }
-
-// unblockFlushHooks is for near the end of the grace. A hook that waits for a lock may be waiting for a handler that hangs.
-func unblockFlushHooks() {
-	goruntime.Pin()
-	defer goruntime.Unpin()
-	isBlocked := func(hook *flushHook) bool { return hook.running.Load() && !host.IsCalling(hookRunners[hook]) }
-	if slices.ContainsFunc(function.flush, isBlocked) {
-		requests.cutOff = requests.open
-		for lane := range requests.lanes {
-			requests.Interrupt(lane)
-		}
-	}
-}
-
-// hookRunners has the goroutine that last ran each hook. It is used only while pinned.
-var hookRunners = map[*flushHook]uint64{}
 
 // flushing counts the runs of the flush hooks that have not returned.
 var flushing atomic.Int32
@@ -131,9 +111,6 @@ func (e *ending) startFlushHooks() {
 		defer cancel()
 		for _, hook := range function.flush {
 			if hook.running.CompareAndSwap(false, true) {
-				goruntime.Pin()
-				hookRunners[hook] = goruntime.GoroutineID()
-				goruntime.Unpin()
 				hook.run(ctx)
 				hook.running.Store(false)
 			}
@@ -149,8 +126,8 @@ func describeWork() string {
 	} else if open > 0 {
 		parts = append(parts, fmt.Sprintf("%d x open call", open))
 	}
-	if handlers := max(requests.open, requests.cutOff); handlers > 0 {
-		parts = append(parts, fmt.Sprintf("%d x handler that had not returned", handlers))
+	if handlers := requests.open + requests.aside; handlers > 0 {
+		parts = append(parts, fmt.Sprintf("%d x handler that has not returned", handlers))
 	}
 	if flushing.Load() > 0 {
 		parts = append(parts, "a flush hook that has not returned")

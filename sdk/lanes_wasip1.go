@@ -13,7 +13,7 @@ import (
 type server struct {
 	lanes      []*lane // as many as have been needed at once
 	open       int
-	cutOff     int  // handlers that were interrupted as the instance stopped
+	aside      int  // handlers that have given their lanes up, and not returned; at most as many as there are lanes
 	beganAlone bool // there was no other work when the latest request began
 	begun      bool // it has had a request since the init functions, or since the AfterClone hooks
 }
@@ -22,29 +22,34 @@ var requests server
 
 // A lane runs the handler for one request after another, in one goroutine, which so keeps the stack that it has grown.
 type lane struct {
-	number            int
+	seat
 	goroutine         uint64
+	waits             func() bool // that goroutine; nil until it has run
 	begun             chan struct{}
 	request, response []byte
 	ctx               context.Context    // of the open request
 	cancel            context.CancelFunc // nil if there is none
-	interrupted       bool
+	pastGrace         bool
 }
 
 // mostKeptBytes bounds each buffer that a lane other than the first keeps between requests.
 const mostKeptBytes = 64 << 10
 
+func newLane(number int) *lane {
+	l := &lane{seat: seat{number: number}, begun: make(chan struct{}, 1)}
+	go l.serve()
+	return l
+}
+
 func (s *server) Begin(number int, size uint32) {
-	s.beganAlone = s.open == 0 && len(function.flush) == 0 && atRest() && goruntime.NextTimer() == goruntime.Never
+	s.beganAlone = s.open+s.aside == 0 && len(function.flush) == 0 && atRest() && goruntime.NextTimer() == goruntime.Never
 	s.begun = true
 	s.open++
 	for len(s.lanes) <= number {
-		l := &lane{number: len(s.lanes), begun: make(chan struct{}, 1)}
-		s.lanes = append(s.lanes, l)
-		go l.serve()
+		s.lanes = append(s.lanes, newLane(len(s.lanes)))
 	}
 	l := s.lanes[number]
-	l.request, l.interrupted = host.Take(l.request, size), false
+	l.request, l.pastGrace = host.Take(l.request, size), false
 	l.ctx, l.cancel = context.WithCancel(baseContext)
 	l.begun <- struct{}{}
 }
@@ -55,16 +60,27 @@ func (s *server) HangUp(number int) {
 	}
 }
 
-func (s *server) Interrupt(number int) {
-	if l := s.lanes[number]; l.cancel != nil {
-		l.interrupted = true
-		host.Interrupt(l.goroutine)
+// SetAside gives a lane a new goroutine, and lets the handler that waits go on in the old one, as a normal server would.
+// The node does not ask this with one lane: the program may have no locks, and the next request would meet its half-done work.
+func (s *server) SetAside(number int) {
+	l := s.lanes[number]
+	l.pastGrace = true
+	if l.cancel == nil || s.aside >= host.Lanes() || l.waits == nil || !l.waits() || !l.giveUp() {
+		return
 	}
+	close(l.begun)
+	s.lanes[number] = newLane(number)
+	s.open--
+	s.aside++
+	host.Answer(number, nil)
 }
+
+// giveUp reports false while a part is on its way.
+func (s *seat) giveUp() bool { return s.state.CompareAndSwap(seatIdle, seatGivenUp) }
 
 // onlyRunaways reports whether all the work that is left is that of handlers which have had their grace.
 func (s *server) onlyRunaways() bool {
-	return s.open > 0 && s.beganAlone && !slices.ContainsFunc(s.lanes, func(l *lane) bool { return l.cancel != nil && !l.interrupted })
+	return s.open > 0 && s.beganAlone && !slices.ContainsFunc(s.lanes, func(l *lane) bool { return l.cancel != nil && !l.pastGrace })
 }
 
 // handledID returns the id of the request whose handler is the calling goroutine, or nil.
@@ -82,16 +98,18 @@ func (s *server) handledID() []string {
 }
 
 func (l *lane) serve() {
-	defer func() { // the handler has called runtime.Goexit
-		l.respond(nil)
-		go l.serve()
+	defer func() {
+		if l.cancel != nil { // the handler has called runtime.Goexit
+			l.respond(nil)
+			go l.serve()
+		}
 	}()
-	l.goroutine = goruntime.GoroutineID()
+	l.goroutine, l.waits = goruntime.GoroutineID(), goruntime.WatchSelf()
 	for range l.begun {
 		if host.Lanes() > 1 {
 			goruntime.SetGroup(l.number + 1)
 		}
-		l.response = handle(l.ctx, l.number, function.handler, l.request, l.response[:0])
+		l.response = handle(l.ctx, &l.seat, function.handler, l.request, l.response[:0])
 		l.respond(l.response)
 	}
 }
@@ -101,6 +119,10 @@ func (l *lane) respond(response []byte) {
 	goruntime.Pin()
 	defer goruntime.Unpin()
 	l.ctx, l.cancel = nil, nil
+	if l.state.Load() == seatGivenUp {
+		requests.aside--
+		return
+	}
 	requests.open--
 	host.Answer(l.number, response)
 	if l.number > 0 && max(cap(l.request), cap(l.response)) > mostKeptBytes {

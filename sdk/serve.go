@@ -25,7 +25,7 @@ type exchange struct {
 	request http.Request
 	context requestContext
 	header  http.Header
-	lane    int
+	seat    *seat
 
 	mu        sync.Mutex
 	unread    []byte // of the request's body
@@ -44,8 +44,8 @@ type exchange struct {
 
 // handle appends the answer to an encoded request to dst. It appends nothing
 // where net/http would break the connection.
-func handle(ctx context.Context, lane int, handler http.Handler, encoded, dst []byte) (response []byte) {
-	x := &exchange{header: http.Header{}, response: dst, lane: lane}
+func handle(ctx context.Context, seat *seat, handler http.Handler, encoded, dst []byte) (response []byte) {
+	x := &exchange{header: http.Header{}, response: dst, seat: seat}
 	defer func() {
 		bug := recover()
 		if response = x.end(); bug != nil {

@@ -21,7 +21,7 @@ func TestResponsesShareNothing(t *testing.T) {
 	var buffer []byte
 	ask := func(uri string) abi.Response {
 		request := abi.AppendRequest(nil, "GET", uri, "host", http.Header{abi.SampleHeader: {"1"}}, nil)
-		buffer = handle(t.Context(), 0, mux, request, buffer[:0])
+		buffer = handle(t.Context(), &seat{}, mux, request, buffer[:0])
 		response, err := abi.ParseResponse(buffer)
 		if err != nil {
 			t.Fatal(err)

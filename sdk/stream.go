@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/sdk/internal/host"
@@ -19,6 +20,18 @@ const (
 	wholeBytes = 1 << 20
 	// pieceBytes are sent at a time after that.
 	pieceBytes = 64 << 10
+)
+
+// A seat is a handler's hold on a lane. Once that is given up, a part would reach another client.
+type seat struct {
+	number int
+	state  atomic.Int32
+}
+
+const (
+	seatIdle = iota
+	seatSending
+	seatGivenUp
 )
 
 // Flush sends what has been written, and waits while the client is behind.
@@ -56,6 +69,11 @@ func (x *exchange) send() error {
 	if x.broken != nil || len(x.response) == 0 {
 		return x.broken
 	}
+	if !x.seat.state.CompareAndSwap(seatIdle, seatSending) {
+		x.broken = http.ErrHandlerTimeout
+		return x.broken
+	}
+	defer x.seat.state.Store(seatIdle)
 	if !x.streams {
 		abi.SetBodyLength(x.response[:x.bodyAt], len(x.response)-x.bodyAt)
 	}
@@ -64,7 +82,7 @@ func (x *exchange) send() error {
 		ctx, cancel = context.WithDeadline(ctx, *x.writeBy)
 	}
 	defer cancel()
-	x.part = append(binary.LittleEndian.AppendUint32(x.part[:0], uint32(x.lane)), x.response...)
+	x.part = append(binary.LittleEndian.AppendUint32(x.part[:0], uint32(x.seat.number)), x.response...)
 	_, x.broken = host.Call(ctx, host.Part, "", x.part)
 	if errors.Is(x.broken, context.DeadlineExceeded) {
 		x.broken = os.ErrDeadlineExceeded

@@ -1,7 +1,5 @@
 # J1300: a Go handler that is interrupted inside `sync.Once` leaves its table empty, and the instance answers from it
 
-Open.
-
 Found by a model trying to break the fixes.
 
 **How it showed.** A Go function has `timeout: 1s`, `deadline: 1s` and `grace: 1s`. Its handler calls `once.Do(load)` and prints a price from a map. `load` asks a
@@ -13,3 +11,9 @@ interruption is listed, but its one piece of advice, to release locks with `defe
 
 **Cause.** `interrupt` (internal/runtime/wasm/overdue.go) has the handler panic in its sleep, and keeps the instance. `sync.Once` counts a function that panics as
 done. By reading, any other change that a handler has half made when it waits stays half made too.
+
+**Fix.** No handler is unwound any more. It [goes on without its lane](bug-k1-hung-handler-lost-buffers.md), or its instance is replaced.
+
+**Test.** `TestHandlersThatHangGoOnWithoutTheirLanes`, in which each late handler must run to its end.
+
+**Cost.** With a `concurrency` of 1, a handler that hangs costs its instance again.

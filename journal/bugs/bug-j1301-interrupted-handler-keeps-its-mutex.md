@@ -1,7 +1,5 @@
 # J1301: an interrupted Go handler leaves its mutex locked, and the instance is not replaced while another path answers
 
-Open.
-
 Found by a model trying to break the fixes.
 
 **How it showed.** A Go function has `timeout: 1s`, `deadline: 1s`, `grace: 1s` and `concurrency: 8`. `/buy` calls `mu.Lock()` and, with no `defer`, `mu.Unlock()`.
@@ -13,3 +11,9 @@ server and on the last release, and an author cannot change a library's locks.
 
 **Cause.** The interruption is a panic, which skips the `Unlock`. Each later handler is interrupted at `Lock`, and any answer, on any path, resets `hangsInARow`
 (internal/runtime/wasm/line.go), so its limit is never reached.
+
+**Fix.** No handler is unwound any more. It [goes on without its lane](bug-k1-hung-handler-lost-buffers.md), or its instance is replaced.
+
+**Test.** `TestHandlersThatHangGoOnWithoutTheirLanes`, in which each late handler must run to its end.
+
+**Cost.** With a `concurrency` of 1, a handler that hangs costs its instance again.

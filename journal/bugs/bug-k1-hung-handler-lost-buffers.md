@@ -1,21 +1,17 @@
-# K1: one handler that hung lost its instance's confirmed orders
+# K1: one handler that hung lost its instance's confirmed orders (open in part)
 
-**Found by.** A model that reproduced the admitted issue [J60](bug-j60-batcher-with-no-timer.md).
+**Found by.** A model that reproduced the admitted issue J60.
 
-**How it showed.** A function sent orders in tens. After seven, one request slept for good. The instance was replaced, and the seven were
-lost.
+**How it showed.** A function with `concurrency: 8` sent orders in tens. After seven, one request slept for good. The instance was replaced,
+and the seven were lost.
 
 **Cause.** The only way to get a hung handler's place back was a new instance.
 
-**Fix.** The handler alone is interrupted: its call fails, or a patch to Go's runtime makes it panic where it waits. Three other ways were
-weighed and not built. Leaving it its place stops an instance with the default `concurrency` of 1. Running the next handler beside it breaks
-programs that have no locks, and leaves its own locks held. `runtime.Goexit` would have a deferred function commit half a transaction, where
-a panic has it roll back.
+**Fix.** The handler gives its lane up and goes on in its own goroutine. The first fix patched Go's runtime to make it panic where it
+waited, at any `concurrency`. That left half-made changes behind ([J1300](bug-j1300-interrupted-once-leaves-empty-table.md),
+[J1301](bug-j1301-interrupted-handler-keeps-its-mutex.md)), and was removed; commit 48e563bb has it.
 
-**Test.** `TestHandlerThatHangsIsInterruptedAlone`, `TestFlushHookGetsTheLockOfAHandlerThatHangs` and
-`TestInstanceWhoseHandlersAllHangIsReplaced`. `TestBufferOutlastsARequestThatNeverReturns` is no longer an expected failure. Five tests of a
-replacement used a sleep to cause it, and now use a wait that cannot be interrupted.
+**Test.** `TestHandlersThatHangGoOnWithoutTheirLanes` and `TestInstanceWithMoreHungHandlersThanLanesIsReplaced`.
 
-**Cost.** Another patch, which knows the layout of `Mutex` and `WaitGroup`, and was run only with Go 1.26.8. A handler that spins or waits
-for a `Cond` or an `RWMutex` still costs its instance, 2 s later than before. An instance in which every handler hangs is replaced after
-four rounds, and not one.
+**Cost.** A handler that hangs with a lock held blocks others until more than `concurrency` hang. J60 stays open for a handler that spins,
+and with a `concurrency` of 1: such a program needs no locks, so neither unwinding the handler nor running the next beside it is safe.

@@ -106,8 +106,8 @@ func TestTimeOutInAnInstanceThatIsSlowToCollectCutsNoWorkOff(t *testing.T) {
 	s := newSubject(t, fn, module)
 	s.fn.Timeout, s.fn.Grace = 4*time.Second, 6*time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=15000&url="+u.URL+"/receipt") // three seconds after the handler has been given up
-	if _, err := wasmtest.Get(clone, "/hang?on=cond"); !errors.Is(err, runtime.ErrTimeout) {
+	get(t, clone, "/after?ms=13000&url="+u.URL+"/receipt") // three seconds after the handler has been given up
+	if _, err := wasmtest.Get(clone, "/sleep?ms=12000"); !errors.Is(err, runtime.ErrTimeout) {
 		t.Fatalf("a slow request gave %v", err)
 	}
 	awaitGone(t, clone)

@@ -3,9 +3,7 @@ package wasm
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
@@ -50,13 +48,7 @@ func (in *instance) stop(cause error) {
 	})
 }
 
-func (in *instance) CutOff() string {
-	work := *cmp.Or(in.cutOff.Load(), new(""))
-	if handlers := in.line.interrupted.Load(); handlers > 0 {
-		work = strings.TrimPrefix(fmt.Sprintf("%s, %d x handler that was interrupted earlier", work, handlers), ", ")
-	}
-	return work
-}
+func (in *instance) CutOff() string { return *cmp.Or(in.cutOff.Load(), new("")) }
 
 // finish has the instance end by itself. A guest that computes gets patience to take the order. The caller holds the turn.
 func (in *instance) finish(patience time.Duration, cause error) {

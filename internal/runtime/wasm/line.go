@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,8 +23,6 @@ var (
 
 // A line holds an instance's open requests: one in each lane, and one more that follows, for the first lane to become free.
 type line struct {
-	interrupted, hangsInARow atomic.Int64 // handlers, in all and since a request was last answered
-
 	mu       sync.Mutex
 	claims   *wire.Claims
 	places   []*request // one more than there are lanes
@@ -121,7 +118,6 @@ func (l *line) makeOverdue(r *request) {
 	r.overdue, r.response = true, nil
 	if r.unwanted != nil {
 		close(r.unwanted)
-		l.hangsInARow.Store(0) // it has begun its answer
 	}
 	l.overdue++
 	l.noteIfDrained()
@@ -137,7 +133,6 @@ func (l *line) answer(ticket wire.Ticket, response []byte) error {
 	}
 	if !r.overdue {
 		r.response = append(r.response, response...)
-		l.hangsInARow.Store(0)
 	}
 	l.end(r, nil)
 	return nil

@@ -9,14 +9,12 @@ import (
 )
 
 // A server does not restart because one request was slow, and a restart loses what the program keeps in memory.
-// So a handler that has run past its timeout gets the grace to return. Then the guest is told to interrupt it,
-// and the instance is replaced only if that fails, or if it has ceased to answer any request.
+// So a handler that has run past its timeout gets the grace to return. Then the guest is asked to let it go on
+// without its lane, and the instance is replaced only if the guest does not.
 
 const (
-	// A handler may meet an interruption by waiting for something else, so there are several.
-	interruptions, interruptEvery = 10, 200 * time.Millisecond
-	// mostHangsInARow is how often each lane may hang with no request answered between.
-	mostHangsInARow = 3
+	// A handler that mostly waits may be running at the moment, so the guest is asked several times.
+	asideTries, asideEvery = 10, 200 * time.Millisecond
 
 	hangAdvice = "a handler had not returned long after its timeout, or after its stream's client had left; " +
 		"have it obey its request's context, or raise timeout"
@@ -28,7 +26,7 @@ func (in *instance) awaitLateAnswer(r *request, patience time.Duration) *runtime
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
-		if !in.awaitHandler(r, patience) && !in.interrupt(r) {
+		if !in.awaitHandler(r, patience) && !in.setAside(r) {
 			in.retire(hangAdvice)
 			in.stop(runtime.ErrTimeout)
 		}
@@ -50,14 +48,13 @@ func (in *instance) awaitHandler(r *request, patience time.Duration) bool {
 	return true
 }
 
-// interrupt reports whether the instance can go on.
-func (in *instance) interrupt(r *request) bool {
-	for range interruptions {
-		in.notify(r, wire.Interrupt)
-		if in.awaitHandler(r, interruptEvery) {
-			fmt.Fprintln(in.output, "forktree: one request's work was cut off, because", hangAdvice)
-			in.line.interrupted.Add(1)
-			return in.line.hangsInARow.Add(1) <= int64(mostHangsInARow*in.line.lanes())
+// setAside reports whether the instance can go on. One that takes a request at a time cannot.
+func (in *instance) setAside(r *request) bool {
+	for try := 0; try < asideTries && in.line.lanes() > 1; try++ {
+		in.notify(r, wire.SetAside)
+		if in.awaitHandler(r, asideEvery) {
+			fmt.Fprintln(in.output, "forktree:", hangAdvice)
+			return true
 		}
 	}
 	return false

@@ -61,7 +61,7 @@ func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 	r, log := loggedRuntime(t)
 	s := newUpstream(t).subject(t, "basket of a great age")
 	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
-	for _, uri := range []string{"/hang?on=cond", "/spin"} {
+	for _, uri := range []string{"/sleep?ms=3600000", "/spin"} {
 		clone := startOn(t, r, s.spec())
 		<-timeOut(t, clone, uri).Over
 		if !poll.Closed(clone.Retiring()) {
@@ -74,13 +74,14 @@ func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 
 func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
 	t.Parallel()
+	bug := testenv.KnownBug(t, "J60")
 	s := newUpstream(t).subject(t, "basket of a great age")
 	s.fn.Timeout, s.fn.Grace = 5*time.Second, time.Second
 	clone := s.clone(t)
 	get(t, clone, "/basket?buyer=ann")
 	timeOut(t, clone, "/sleep?ms=3600000")
 	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
-		t.Error("the buyer is no longer waiting to be sent")
+		bug.Errorf("the buyer is no longer waiting to be sent")
 	}
 }
 
@@ -91,7 +92,7 @@ func TestBufferIsFlushedAfterARequestThatNeverReturns(t *testing.T) {
 	s.fn.Timeout, s.fn.Grace = 5*time.Second, 5*time.Second
 	clone := s.clone(t)
 	want := placeOrders(t, clone, 3)
-	timeOut(t, clone, "/hang?on=cond")
+	timeOut(t, clone, "/sleep?ms=3600000")
 	awaitGone(t, clone)
 	if !slices.Equal(u.takeBuyers(), want) {
 		t.Error("the upstream did not hear of every buyer")
@@ -117,48 +118,36 @@ func overrun(t *testing.T, clone runtime.Instance, uri string) <-chan struct{} {
 	return overdue.Over
 }
 
-func TestHandlerThatHangsIsInterruptedAlone(t *testing.T) {
+func TestHandlersThatHangGoOnWithoutTheirLanes(t *testing.T) {
 	t.Parallel()
-	u := newUpstream(t)
-	s := u.subject(t, "")
-	s.fn.Grace = 50 * time.Millisecond
+	s := newUpstream(t).subject(t, "")
+	s.fn.Concurrency, s.fn.Grace = 2, 50*time.Millisecond
 	clone := s.clone(t)
-	kinds := strings.Fields("sleep timer nothing send receive select lock crowded-lock group call")
-	for _, kind := range kinds {
-		<-overrun(t, clone, "/hang?on="+kind+"&url="+u.URL+"/poll")
-		get(t, clone, "/basket?buyer="+kind) // which needs the lock that the handler had
-		get(t, clone, "/collect-now")
+	get(t, clone, "/basket?buyer=ann")
+	<-overrun(t, clone, "/sleep?ms=3600000")
+	for _, returned := range []string{"1", "2", "3"} {
+		<-overrun(t, clone, "/late")
+		if got := get(t, clone, "/go-on?with=stale&ms=20"); got != "" {
+			t.Errorf("the next request in its lane got %q", got)
+		}
+		eventually(t, "it has returned", func() bool { return get(t, clone, "/produced") == returned })
 	}
-	get(t, clone, "/let-go")
-	if kept, cutOff := get(t, clone, "/in-basket"), stop(t, clone); kept != "10" || !strings.Contains(cutOff, "10 x handler") {
-		t.Errorf("it kept %s buyers of %d, and said that %q was cut off", kept, len(kinds), cutOff)
+	if kept, cutOff := get(t, clone, "/in-basket"), stop(t, clone); kept != "1" || !strings.Contains(cutOff, "1 x handler") {
+		t.Errorf("it kept %s buyers, and said that %q was cut off", kept, cutOff)
 	}
 }
 
-func TestInstanceWhoseHandlersAllHangIsReplaced(t *testing.T) {
+func TestInstanceWithMoreHungHandlersThanLanesIsReplaced(t *testing.T) {
 	t.Parallel()
 	s := newUpstream(t).subject(t, "")
-	s.fn.Grace = 50 * time.Millisecond
+	s.fn.Concurrency, s.fn.Grace = 2, 50*time.Millisecond
 	clone := s.clone(t)
-	for range 4 {
-		<-overrun(t, clone, "/hang?on=lock")
+	for range s.fn.Concurrency + 1 {
+		get(t, clone, "/")
+		<-overrun(t, clone, "/late")
 	}
 	if !poll.Closed(clone.Retiring()) {
 		t.Error("it did not ask to be replaced")
-	}
-}
-
-func TestFlushHookGetsTheLockOfAHandlerThatHangs(t *testing.T) {
-	t.Parallel()
-	u := newUpstream(t)
-	s := u.subject(t, "basket that a hook sends")
-	s.fn.Concurrency = 2
-	clone := s.clone(t)
-	get(t, clone, "/basket?buyer=ann")
-	overrun(t, clone, "/hang?on=sleep")
-	get(t, clone, "/sleep?ms=1") // by when the other has begun
-	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, []string{"ann"}) || !strings.Contains(cutOff, "1 x handler") {
-		t.Errorf("the upstream heard of %q, and %q was cut off", got, cutOff)
 	}
 }
 
@@ -169,20 +158,5 @@ func TestHandlerThatWorksAfterItsAnswerGetsTheGrace(t *testing.T) {
 	openStream(t, clone, "/parts?url="+u.URL+"/receipt").Close()
 	if cutOff, calls := stop(t, clone), u.take(); !slices.Equal(calls, []string{"/receipt"}) || cutOff != "" {
 		t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
-	}
-}
-
-func TestBufferOutlastsAHandlerThatCannotBeInterrupted(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J60")
-	s := newUpstream(t).subject(t, "")
-	s.fn.Grace = 50 * time.Millisecond
-	for _, uri := range []string{"/spin", "/hang?on=cond"} {
-		clone := s.clone(t)
-		get(t, clone, "/basket?buyer=ann")
-		<-overrun(t, clone, uri)
-		if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
-			bug.Errorf("after %s the buyer is no longer waiting to be sent", uri)
-		}
 	}
 }

@@ -503,8 +503,8 @@ func TestTimeoutCostsNoOtherRequestsWork(t *testing.T) {
 	s := u.subject(t, "")
 	s.fn.Timeout, s.fn.Grace = 4*time.Second, 8*time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=15000&url="+u.URL+"/receipt") // a second after the handler has been given up
-	if _, err := wasmtest.Get(clone, "/hang?on=cond"); !errors.Is(err, runtime.ErrTimeout) {
+	get(t, clone, "/after?ms=13000&url="+u.URL+"/receipt") // a second after the handler has been given up
+	if _, err := wasmtest.Get(clone, "/sleep?ms=3600000"); !errors.Is(err, runtime.ErrTimeout) {
 		t.Fatalf("got %v", err)
 	}
 	awaitGone(t, clone)

@@ -62,7 +62,9 @@ type thread struct {
 type goroutine struct {
 	_      [6]uintptr
 	thread *thread
-	_      [12]uintptr
+	_      [11]uintptr
+	status uint32
+	_      uint32
 	id     uint64
 }
 
@@ -72,8 +74,18 @@ func Running() unsafe.Pointer { return unsafe.Pointer(&getm().running) }
 // GoroutineID returns the caller's id. Ids are never used again.
 func GoroutineID() uint64 { return getm().running.id }
 
+// Two of a goroutine's statuses.
+const isRunning, isWaiting = 2, 4
+
+// WatchSelf returns a check that the calling goroutine is blocked or asleep, which holds for as long as it lives.
+func WatchSelf() (waits func() bool) {
+	self := getm().running
+	return func() bool { return self.status == isWaiting }
+}
+
 func schedulerIsAsMirrored() bool {
 	var text [64]byte
 	want := []byte("goroutine " + strconv.FormatUint(GoroutineID(), 10) + " ")
-	return getm().running.thread == getm() && bytes.HasPrefix(text[:runtime.Stack(text[:], false)], want)
+	return getm().running.thread == getm() && getm().running.status == isRunning &&
+		bytes.HasPrefix(text[:runtime.Stack(text[:], false)], want)
 }

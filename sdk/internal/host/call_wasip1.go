@@ -33,9 +33,8 @@ type reply struct {
 }
 
 type openCall struct {
-	replied   chan reply
-	queue     *queue
-	goroutine uint64
+	replied chan reply
+	queue   *queue
 }
 
 // These are changed only while pinned. A call is open until its reply has come,
@@ -60,7 +59,10 @@ func call(ctx context.Context, service Service, to string, payload []byte) ([]by
 	queue, turn := callSlots.take(to)
 	goruntime.Unpin()
 	if turn != nil {
-		awaitTurn(ctx, queue, turn)
+		select {
+		case <-turn:
+		case <-ctx.Done():
+		}
 	}
 	timeoutMillis, err := timeLeft(ctx)
 	replied := make(chan reply, 1)
@@ -72,7 +74,7 @@ func call(ctx context.Context, service Service, to string, payload []byte) ([]by
 	}
 	lastCall++
 	id := lastCall
-	openCalls[id] = openCall{replied, queue, goruntime.GoroutineID()}
+	openCalls[id] = openCall{replied, queue}
 	startCall(id, service, unsafe.Pointer(unsafe.SliceData(payload)), uint32(len(payload)), timeoutMillis)
 	if !looping {
 		looping = true
@@ -91,46 +93,6 @@ func call(ctx context.Context, service Service, to string, payload []byte) ([]by
 		cancelCall(id)
 		return nil, ctx.Err()
 	}
-}
-
-func awaitTurn(ctx context.Context, queue *queue, turn chan struct{}) {
-	interrupted := true
-	defer func() {
-		if interrupted {
-			goruntime.Pin()
-			defer goruntime.Unpin()
-			callSlots.leave(queue, turn)
-		}
-	}()
-	select {
-	case <-turn:
-	case <-ctx.Done():
-	}
-	interrupted = false
-}
-
-// Interrupt fails the call that a goroutine waits for, or else is goruntime.Interrupt. The caller is pinned.
-func Interrupt(goroutine uint64) {
-	if id, calling := callOf(goroutine); calling {
-		cancelCall(id)
-	} else {
-		goruntime.Interrupt(goroutine)
-	}
-}
-
-// IsCalling reports whether a goroutine has a call open. The caller is pinned.
-func IsCalling(goroutine uint64) bool {
-	_, calling := callOf(goroutine)
-	return calling
-}
-
-func callOf(goroutine uint64) (id uint32, calling bool) {
-	for id, c := range openCalls {
-		if c.goroutine == goroutine {
-			return id, true
-		}
-	}
-	return 0, false
 }
 
 // timeLeft rounds up, and returns 0 if ctx has no deadline.

@@ -67,8 +67,8 @@ type Server interface {
 	// Begin must Take the request.
 	Begin(lane int, size uint32)
 	HangUp(lane int)
-	// Interrupt follows HangUp, for a handler that has had its grace.
-	Interrupt(lane int)
+	// SetAside follows HangUp, for a handler that has had its grace.
+	SetAside(lane int)
 }
 
 var (
@@ -156,7 +156,7 @@ func handleEvent(until int64) bool {
 		server.Begin(int(event.number), event.size)
 	case hostcall.EventHangUp:
 		if server.HangUp(int(event.number)); event.size > 0 {
-			server.Interrupt(int(event.number))
+			server.SetAside(int(event.number))
 		}
 	case hostcall.EventAnswer:
 		deliver(event.number, reply{answer: Take(nil, event.size)})

@@ -67,11 +67,11 @@ const (
 
 // Replies and notices, from the node.
 const (
-	Answer    Kind = iota + 64 // a CallID, then the answer
-	NoAnswer                   // a CallID, then why there is none
-	Request                    // a Ticket, then the request
-	HangUp                     // the Ticket of a request whose client has gone
-	Interrupt                  // the Ticket of a request whose handler has had its grace
+	Answer   Kind = iota + 64 // a CallID, then the answer
+	NoAnswer                  // a CallID, then why there is none
+	Request                   // a Ticket, then the request
+	HangUp                    // the Ticket of a request whose client has gone
+	SetAside                  // the Ticket of a request whose handler has had its grace
 )
 
 // A CallID is the guest's own uint32 name for a call, or Blocking.

@@ -122,8 +122,8 @@ func (w *worker) readMessage() error {
 		w.enqueue(wire.Ticket(number), payload)
 	case wire.HangUp:
 		w.noteHangUp(wire.Ticket(number))
-	case wire.Interrupt:
-		w.noteInterrupt(wire.Ticket(number))
+	case wire.SetAside:
+		w.noteSetAside(wire.Ticket(number))
 	default:
 		w.replies = append(w.replies, reply{wire.CallID(number), bytes.Clone(payload), kind == wire.NoAnswer})
 	}

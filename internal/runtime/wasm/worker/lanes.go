@@ -46,10 +46,10 @@ func (w *worker) takeRequest() (lane int, ok bool) {
 
 type hangUp struct {
 	ticket wire.Ticket
-	final  bool // the handler is to be interrupted
+	final  bool // the handler is to be set aside
 }
 
-func (w *worker) noteInterrupt(ticket wire.Ticket) {
+func (w *worker) noteSetAside(ticket wire.Ticket) {
 	if slices.Contains(w.lanes, ticket) {
 		w.hangUps = append(w.hangUps, hangUp{ticket, true})
 	}

@@ -180,8 +180,11 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		callRoll(w, r.FormValue("name"), number("n"))
 	case "parts":
 		answerInParts(w, r)
+	case "late":
+		answerLate(w)
 	case "go-on":
 		goOn <- r.FormValue("with")
+		time.Sleep(time.Duration(number("ms")) * time.Millisecond)
 	case "produced":
 		fmt.Fprint(w, produced.Load())
 	case "bytes":

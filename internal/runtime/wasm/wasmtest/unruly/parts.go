@@ -41,6 +41,13 @@ func answerInParts(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// answerLate waits for /go-on, whatever becomes of its request, and then counts itself among those /produced.
+func answerLate(w http.ResponseWriter) {
+	io.WriteString(w, <-goOn)
+	w.(http.Flusher).Flush()
+	produced.Add(1)
+}
+
 func flood(w io.Writer) {
 	for piece := make([]byte, 10_000); ; produced.Add(int64(len(piece))) {
 		if _, err := w.Write(piece); err != nil {
