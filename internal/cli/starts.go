@@ -51,6 +51,10 @@ func describeData(function string, r *apiv1.Revision, now time.Time) string {
 		return fmt.Sprintf("Revision %d's snapshot is %v old, past its max_age of %v. Until it is renewed its instances are replicas, "+
 			"which load their data as they start.", r.Number, age, maxAge)
 	}
+	if r.StartTime != nil {
+		return fmt.Sprintf("Revision %d's snapshot is out of date, as by a replaced secret. Until it has a new one its instances are replicas, "+
+			"which load their data as they start.", r.Number)
+	}
 	text := fmt.Sprintf("Revision %d is cloned from a start at %s, so what it loaded then is %v old", r.Number,
 		started.Local().Format(time.DateTime), age)
 	if maxAge != manifest.Never {

@@ -1,6 +1,6 @@
 # J1321: a rollback after a failed rotation takes the function down, and undoing it does not help
 
-Open. Found by a model trying to break the fixes.
+Found by a model trying to break the fixes.
 
 **How it showed.** On three nodes, a server with `secret_env` and `min: 2` exits unless its key is valid. Deploy it twice. Set the
 secret to a value that is not valid yet. The rotation fails, and revision 2 serves on. Run `rollback`. It fails after 30 s with
@@ -13,3 +13,8 @@ traffic starts with the present value, but here the cluster has already seen tha
 **The cause.** `Catalog.redirect`, from the fix of M2 and Q3, marks every rotated secret as replaced in a revision that gains
 traffic, whether or not anything has started with the new value. The mark is never taken back, and the second command gives it
 to the revision that had been serving.
+
+**Fix.** A change of traffic does not mark a secret as replaced while the function's attempt at a snapshot with its new value has
+failed. A rollback in the seconds before that first failure still takes the new value.
+
+**Test.** `TestRollbackDuringAnOutageServesWithItsDataOrNotAtAll`.

@@ -1,6 +1,6 @@
 # J1322: after the upgrade, a revision whose start always gets a 404 is never renewed or rotated
 
-Open. Found by a model trying to break the fixes.
+Found by a model trying to break the fixes.
 
 **How it showed.** On three nodes of a219218a, deploy a server that asks one host for an optional file, which gives 404, and
 another for a price. Deploy it as clones with `max_age: 40s`, and as replicas with `secret_env`. Upgrade node by node. Change the
@@ -12,3 +12,7 @@ start "unless the deploy's start met that too".
 
 **The cause.** A revision of a219218a has no `Start.Reads`. `Record.WorseThan` cannot tell that from a start that called nobody,
 and refuses any host that gave only oddities. By the code, the same goes for a host that only redirects or only listens.
+
+**Fix.** With no record to go by, only an outage fails a start. Its record is then the standard.
+
+**Test.** `TestRevisionWithNoRecordFailsOnlyForAnOutage`.

@@ -1,6 +1,6 @@
 # J1323: data under TLS that shrinks by over a quarter stops all renewals and rotations
 
-Open. Found by a model trying to break the fixes.
+Found by a model trying to break the fixes.
 
 **How it showed.** On three nodes, a server loads its list of free seats over HTTPS at start-up, and exits if that fails. Deploy
 it as clones with `max_age: 30s`, and as replicas with `secret_env`. The list goes from 900 seats to 600, with status 200. Set the
@@ -12,3 +12,8 @@ rule of a quarter, but an ordinary sale meets it, no key of the manifest turns i
 
 **The cause.** `Record.WorseThan`, from the fix of K2, compares sizes with the last start that was published. That standard never
 moves, however many attempts agree with each other. For replicas it is as old as the last deploy or rotation.
+
+**Fix.** A loss of a quarter counts only if at most 2 KiB are left, and otherwise it takes nine tenths. Data that honestly shrinks so
+far still needs `forktree snapshot`. The loss of one of two large loads from one host is no longer seen.
+
+**Test.** `TestStartIsJudgedAgainstTheOneBefore`.

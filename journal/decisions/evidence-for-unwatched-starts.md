@@ -22,4 +22,6 @@ times. No observer outside the process can tell them apart. A loss of data does 
 though the data may really have shrunk. Keeping the running instances is the safe side, and `forktree snapshot` overrules it.
 
 The total alone would not do, since it grows with the calls that a timer makes during a slow start. Nor would the longest answer,
-which HTTP/2's acknowledgements split at random. Both must have lost a quarter. That share is a guess.
+which HTTP/2's acknowledgements split at random. Both must have lost nine tenths, or a quarter if what is left is short enough to
+be an error. Those shares are guesses. A quarter at any size was tried first, and [stopped renewals](../bugs/bug-j1323-shrinking-data-stops-renewals.md)
+as seats sold.

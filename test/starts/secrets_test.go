@@ -62,6 +62,34 @@ func TestRotationDuringAnOutageTakesNoDataFromRunningInstances(t *testing.T) {
 	})
 }
 
+func TestRollbackDuringAnOutageServesWithItsDataOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write(s.cloned("never") + "secret_env: {KEY: key}\nmin: 1")
+	s.run("deploy", s.dir)
+	s.run("deploy", s.dir, "-e", "CODE=second")
+	s.status.Store(http.StatusServiceUnavailable)
+	s.setKey("B")
+	clustertest.Eventually(s, func() error {
+		if said, _ := s.command("status").CombinedOutput(); !strings.Contains(string(said), "got no new snapshot") {
+			return fmt.Errorf("the status is:\n%s", said)
+		}
+		return nil
+	})
+	s.run("rollback", "shop")
+	s.awaitQuote("first 5000A") // since no start has worked with B
+
+	s.status.Store(0)
+	s.setKey("C")
+	s.awaitQuote("first 5000C")
+	s.status.Store(http.StatusServiceUnavailable)
+	said, _ := s.command("rollback", "shop", "2", "--wait", "5s").CombinedOutput()
+	if got := s.quote(); strings.HasPrefix(got, "second") {
+		t.Errorf("the quote is %q, after:\n%s", got, said)
+	}
+}
+
 func TestNoInstanceStartsWithADeletedSecret(t *testing.T) {
 	withAKey(t, func(s *shop) {
 		s.run("deploy", s.dir)

@@ -23,7 +23,8 @@ func (r *Record) WorseThan(revision manifest.Function) string {
 		if h.outage != "" && (revision.Cloned() || isNew(h.outage) || before.Answered && !h.Answered) {
 			return h.outage
 		}
-		if at := slices.IndexFunc(h.Oddities, isNew); at >= 0 && (known || !h.Answered) {
+		// Revisions from before starts were recorded have no Reads, and nothing shows which oddities are usual for them.
+		if at := slices.IndexFunc(h.Oddities, isNew); at >= 0 && (known || !h.Answered && revision.Start.Reads != nil) {
 			return h.Oddities[at]
 		}
 		if len(h.Oddities) > 0 && before.Answered && !h.Answered {
@@ -37,8 +38,11 @@ func (r *Record) WorseThan(revision manifest.Function) string {
 	})
 }
 
-// shrank reports a loss of over a quarter.
-func shrank(before, now int64) bool { return 4*now < 3*before }
+// errorBytes is room for most errors, with their headers and TLS's session tickets.
+const errorBytes = 2 << 10
+
+// shrank reports a loss of nine tenths, or of a quarter if what is left could be an error. Lesser losses are usual in a sale.
+func shrank(before, now int64) bool { return 10*now < before || 4*now < 3*before && now <= errorBytes }
 
 func (r *Record) describe(faultOf func(to string, h *host) string) string {
 	r.Seal()

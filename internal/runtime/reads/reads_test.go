@@ -84,6 +84,8 @@ func TestStartIsJudgedAgainstTheOneBefore(t *testing.T) {
 		"a lost statement":    {selected, login.then("!"), "cut off"},
 		"TLS, a little less":  {tls.then("<" + sealed(900)), tls.then("<"+sealed(800), ">"+sealed(19), "!"), ""},
 		"TLS, far less":       {tls.then("<" + sealed(900)), tls.then("<" + sealed(200)), "cannot be read"},
+		"TLS, half sold":      {tls.then("<" + sealed(12000)), tls.then("<" + sealed(6000)), ""},
+		"TLS, an error page":  {tls.then("<" + sealed(60000)), tls.then("<" + sealed(5000)), "cannot be read"},
 		"TLS, a hang-up":      {tls.then("<" + sealed(900)), tls.then("!"), "cut off"},
 	} {
 		for _, size := range []int{1, 1 << 20} {
@@ -125,5 +127,13 @@ func TestOutageIsSeenBeyondTheBoundOnHostsButNotAfterTheStart(t *testing.T) {
 	r.Note("0", Unreached)
 	if said := r.Outages(); strings.Count(said, "failed") != 1 || len(r.Accepted(nil)) > mostHosts+1 {
 		t.Errorf("%d hosts are kept, and the outages are %q", len(r.Accepted(nil)), said)
+	}
+}
+
+func TestRevisionWithNoRecordFailsOnlyForAnOutage(t *testing.T) {
+	for status, fails := range map[int]bool{404: false, 503: true} {
+		if said := (script{">GET / HTTP/1.1\r\n\r\n", answer(status)}).play(99).WorseThan(manifest.NewCloned("shop")); fails != (said != "") {
+			t.Errorf("after %d the verdict is %q", status, said)
+		}
 	}
 }
