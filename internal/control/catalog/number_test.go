@@ -21,7 +21,7 @@ func TestMembersHaveNumbersOfTheirOwn(t *testing.T) {
 	var others []clientv3.Op // which fill the first block
 	for number := range numbersBlock {
 		if key, name := fmt.Sprint(numbersPrefix, number), fmt.Sprint("other", number); !taken[key] {
-			others = append(others, put(key, name), put(memberKey(name), Member{Name: name, Fenced: true}))
+			others = append(others, put(key, name), put(memberKey(name), Member{Name: name, PeerAddr: a.peers.Addr(), Fenced: true}))
 		}
 	}
 	for writes := range slices.Chunk(others, 100) {
