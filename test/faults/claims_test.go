@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,11 +73,13 @@ func TestRaisedQuotaTakesBackTheRightsThatWaitForStreams(t *testing.T) {
 	go setQuota(t.Context(), cluster, "feed", 1)
 	clustertest.Eventually(t, func() error {
 		for _, node := range cluster.Nodes {
-			if status, _ := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{}); status.GetFunctions()["feed"].GetRightsLeaving() > 0 {
+			status, _ := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+			retired := slices.ContainsFunc(status.GetInstances(), func(in *apiv1.Instance) bool { return !in.Ready })
+			if retired && status.Functions["feed"].GetRightsLeaving() > 0 {
 				return nil
 			}
 		}
-		return errors.New("no right is set aside")
+		return errors.New("no instance is retired for a right that is set aside")
 	})
 	if err := setQuota(t.Context(), cluster, "feed", 2); err != nil {
 		t.Fatal(err)

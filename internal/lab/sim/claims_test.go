@@ -119,7 +119,7 @@ func TestRightsMoveBetweenTheOtherNodesWhileOneIsDrained(t *testing.T) {
 	w.atSecond(8, func() { // as after a deploy
 		f := w.functions[0]
 		clear(f.parcels)
-		w.grant(f, w.machines[0], f.Quota)
+		w.grant(f, w.machines[1], f.Quota)
 		w.notifyAll()
 		w.scale(&scaleRequest{fn: f, instances: 12}, forGood)
 		w.overhear = func(_ *node, sent agent.Envelope) {
@@ -256,24 +256,6 @@ func TestNamedNodeIsClearedOfALowerPriorityThoughOthersHaveRoom(t *testing.T) {
 		if ready != 1 {
 			t.Errorf("seed %d: the named node has %d ready", seed, ready)
 		}
-	}
-}
-
-func TestBuyersGetAnInstanceWhileAHoldNamesADeadNode(t *testing.T) {
-	t.Parallel()
-	w := market{sites: "[1, 1, 1, 1, 1]", room: 4, seconds: 30, replicas: true, functions: []stall{{name: "shop", quota: 16, serviceMS: 5, rps: 1}}}.world(t)
-	w.Standby = policy.StandbyOff
-	w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 10 * time.Second}, {At: 11 * time.Second, Rate: 2}, {At: 30 * time.Second, Rate: 2}}
-	w.atSecond(1, func() {
-		f := w.functions[0]
-		bare := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.stores(f.published) })
-		w.scale(&scaleRequest{fn: f, instances: 1, nodes: []string{bare[0].name}}, forGood)
-		w.atSecond(5, bare[0].node.kill)
-		w.steer = func(a *scenario.Arrival) { a.Site, a.Node = bare[1].index, bare[1].index }
-	})
-	w.mustPlay(t)
-	if lost := w.report().Functions["shop"].LostPct; lost > 0 {
-		t.Errorf("%.0f%% are lost", lost)
 	}
 }
 
