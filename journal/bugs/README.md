@@ -1,7 +1,7 @@
 # Bugs
 
 A review of 1cf09d3 reproduced those from A to I. Each page says how the bug showed, its cause, its fix and test, what that cost, and what a second reader found.
-Those that are still open are the [known issues](../../docs/known-issues.md). [promise-checks](../measurements/promise-checks.md) has the runs of an outside checker.
+Those that are still open are the [known issues](../../README.md#known-issues). [promise-checks](../measurements/promise-checks.md) has the runs of an outside checker.
 
 ## What is stored
 
@@ -389,3 +389,222 @@ Those that are still open are the [known issues](../../docs/known-issues.md). [p
 - [Copies of 0.1](copies-of-0.1-did-not-count.md): they stopped counting once they were encrypted
 - [A release at a full quota](release-at-a-full-quota.md): it ended every replica at once
 - [A drain without root](drain-without-root.md): the kernel may refuse the filter that stops new connections (open)
+
+## Found in 0.3
+
+Models found these at a219218a, each testing one part from outside.
+
+### The catalog
+
+- [U1](bug-u1-lone-start-outranks-three.md): a voter that ran alone overwrote the true disks
+- [U2](bug-u2-old-disk-after-restore.md): after a restore, one old disk undid every command since
+- [U3](bug-u3-three-voters-after-a-lone-start.md): going to three voters lost the catalog if a new one had run alone
+- [U8](bug-u8-recovery-deleted-what-was-readable.md): a forced recovery deleted what was readable
+- [U11](bug-u11-volumes-erased-one-by-one.md): true disks were erased as they were brought back
+- [K6](bug-k6-scale-only-in-memory.md): a scale that was confirmed without etcd was forgotten
+- [U4](bug-u4-old-join-token-joins.md): a node with a former join token joined an external etcd
+- [U6](bug-u6-full-voter-stops-all.md): one voter with a full disk kept the cluster from starting
+- [K13](bug-k13-advice-to-recover.md): a node advised a forced recovery on the way to three voters
+- [U12](bug-u12-deploy-misses-a-new-node.md): a deploy just after a node had joined was told that the cluster has one
+- [U9](bug-u9-one-servers-word.md): one stray voter ended every running node
+- [U10](bug-u10-empty-lone-voter-ends-the-nodes.md): an empty lone voter ended the running nodes
+
+### Orders and stopping
+
+- [T1](bug-t1-descriptions-outlive-the-schema.md): a running instance cut writes down to a column's former type
+- [T2](bug-t2-flush-refused-after-timeout.md): after a timeout, a flush hook's calls were refused
+- [T5](bug-t5-flush-did-not-wait-for-callee.md): a flush hook's call did not wait for its callee's start
+- [T6](bug-t6-answered-requests-timeout.md): an answered request's timeout refused its callee's calls
+- [T7](bug-t7-flushed-handler-no-grace.md): a handler that had flushed its answer got no grace
+- [T11](bug-t11-ping-keeps-the-snapshots-types.md): a clone that pinged first kept the column types of its snapshot
+- [T12](bug-t12-cancelled-call-looked-whole.md): a cancelled call came back as a whole 200
+- [Z3](bug-z3-children-under-a-start-script.md): under a start script, a server's child processes got no grace
+- [K1](bug-k1-hung-handler-lost-buffers.md): one handler that hung lost its instance's confirmed orders (open in part)
+- [X7](bug-x7-exec-mode-of-the-address.md): `default_query_exec_mode` in an address was dropped
+- [T8](bug-t8-callee-with-long-grace.md): a callee with a long grace ended before its callers
+- [T14](bug-t14-delete-failed-waiting-statements.md): a delete failed the statements that waited for a connection
+- [T15](bug-t15-all-nodes-stop-together.md): nodes that stopped together ended callees beside their callers
+- [K71](bug-k71-finalizer-swallows-sigterm.md): a finalizer still swallowed a Python server's SIGTERM
+- [T10](bug-t10-statements-that-pass-the-guard.md): statements that leave a lock or a temporary table were undone in silence
+- [X8](bug-x8-causes-of-a-failed-connection.md): three failures to connect were reported as something else
+- [T13](bug-t13-begun-call-not-hung-up.md): a call whose answer had begun was not hung up on
+- [R13](bug-r13-killed-without-sigterm.md): a stream or a long request cost a stopping node's instance its grace
+- [R14](bug-r14-cut-stream-not-reported.md): a stream that a drain cut left no event
+- [V7](bug-v7-last-words-without-a-newline.md): an instance's last words were lost if no newline followed
+- [X2](bug-x2-real-time-stop-signal.md): an image's `StopSignal` of `SIGRTMIN+3` became SIGTERM
+
+### A request's way
+
+- [R9](bug-r9-an-early-answer-cut-the-upload.md): an early answer cut the upload
+- [R19](bug-r19-a-second-try-lost-the-body.md): an upload that was tried again lost what the first try had read
+- [R1](bug-r1-a-reset-request-ran-again.md): a request that an h2c server reset ran thousands of times
+- [R5](bug-r5-a-queued-upload-outlived-its-client.md): a queued upload ran after its client had hung up
+- [R20](bug-r20-a-stream-from-a-frozen-node.md): a forwarded stream hung when its node froze
+- [Y7](bug-y7-grpc-calls-lost-at-a-goaway.md): gRPC calls failed when a server retired a connection
+- [K22](bug-k22-a-kept-connection-cost-the-next-buyer.md): one buyer's handler cost the next a 502 or a wait
+- [R10](bug-r10-trailers-dropped-with-h2c.md): trailers were dropped to and from an h2c server
+- [R24](bug-r24-a-websockets-last-bytes.md): a WebSocket lost its last bytes when the server ended first
+- [R16](bug-r16-a-direct-request-got-a-part.md): a direct request got a part of an h2c server's answer
+- [R22](bug-r22-a-304-with-a-length.md): an h2c server's 304 with a length became a 502
+- [R23](bug-r23-a-direct-request-lost-its-events.md): a direct request got an event stream without its events
+- [R7](bug-r7-an-unread-upload-held-up-others.md): an unread upload held up other clients' requests
+- [R15](bug-r15-a-cut-stream-lost-its-lane.md): a Go function lost a lane with each stream that was cut
+- [R21](bug-r21-an-upload-stopped-at-a-failures-head.md): an upload to an h2c server stopped at a status of 300 or more
+- [R2](bug-r2-a-steady-download-was-idle.md): a steady download was aborted as idle
+- [R3](bug-r3-a-steady-upload-timed-out.md): an upload that the server read steadily got 504
+- [R4](bug-r4-a-whole-answer-had-no-limit.md): `max_body_kb` did not bound a whole answer
+- [R6](bug-r6-a-slow-download-failed-others.md): a slow download failed other clients' requests
+- [R11](bug-r11-a-long-trailer-closed-a-link.md): a trailer of over 1,024 fields closed a link
+
+### Releases and renewals
+
+- [M1](bug-m1-rotation-during-an-outage.md): a rotation during an outage replaced clones that had their data
+- [M2](bug-m2-older-revision-gets-a-replaced-password.md): `traffic` and `rollback` started replicas with a replaced password
+- [M8](bug-m8-silent-node-clones-the-old-revision.md): a node that had been silent cloned the old revision after a full takeover
+- [M10](bug-m10-failed-statement-at-start-up.md): a renewal was published though its statement had failed
+- [M14](bug-m14-failed-lookup-at-start-up.md): a renewal was published though a name had not resolved
+- [K2](bug-k2-renewal-after-a-failed-load.md): a renewal published a server whose first load had failed
+- [M13](bug-m13-rollback-waited-for-hung-starts.md): `rollback` waited for hung starts
+- [M9](bug-m9-deploy-overlaps-a-rotation.md): a deploy that overlapped a rotation brought the replaced password back
+- [M12](bug-m12-deploy-waits-for-a-drained-node.md): a deploy waited 30 s for a drained node
+- [M17](bug-m17-secret-list-after-a-renewal.md): `secret list` showed no former value while clones still had it
+- [Q1](bug-q1-ended-call-hides-its-effect.md): a deploy was published, and then failed with only its token's error
+- [Z5](bug-z5-build-sees-whole-seconds.md): `build: make` shipped the old output
+- [K3](bug-k3-old-revision-serves-its-deploys-prices.md): a new clone of a revision of 0.2 served its deploy's prices
+- [M5](bug-m5-old-revisions-metrics.md): clients could read the old revision's metrics during a release
+- [K49](bug-k49-rollback-clones-a-replaced-secret.md): a rollback started clones with a replaced secret
+- [M3](bug-m3-delete-leaves-a-renewed-snapshot.md): `delete` left the snapshot from before a renewal
+- [M4](bug-m4-split-bounds-bodies-at-the-default.md): a split bounded all bodies at 1 MiB
+- [M6](bug-m6-one-revision-too-few.md): the cluster kept one revision fewer than the manual said
+- [M7](bug-m7-hung-renewals-block-others.md): two renewals that hung kept a node's other functions from being renewed
+- [M11](bug-m11-release-lowers-the-timeout.md): a release that lowered `timeout` failed requests of the old revision
+- [M15](bug-m15-slow-hook-at-a-release.md): a release of a server with a slow hook stopped most of its clones
+- [M16](bug-m16-renewal-outlives-a-delete.md): a renewal went on running a deleted function
+- [Q3](bug-q3-rollback-overtakes-a-rotation.md): a rollback soon after a rotation started replicas with the former secret
+- [R18](bug-r18-sample-with-a-space.md): a sample whose path had a space was never sent
+- [Z9](bug-z9-streams-hold-up-a-release.md): with open streams, a release replaced nothing until its limit
+- [K24](bug-k24-renewal-stops-clones-on-a-slow-link.md): a renewal stopped clones before their successor had come (open for releases)
+- [K25](bug-k25-renewal-that-others-cannot-clone.md): a renewal could publish a snapshot that other nodes cannot clone
+
+### Room and rights
+
+- [N1](bug-n1-a-drained-node-stopped-rights.md): a drained node stopped rights from moving
+- [N2](bug-n2-a-hung-start-stood-for-the-min.md): one hung start stood for the whole `min`
+- [N12](bug-n12-the-reserve-kept-the-checkouts-room.md): the callees' idle reserve kept the checkout's room
+- [N15](bug-n15-a-hold-starved-its-callee.md): a hold starved its own callee
+- [N7](bug-n7-scale-counted-other-nodes.md): `scale --nodes` succeeded on other nodes' instances
+- [V11](bug-v11-status-succeeded-with-no-instance.md): `status` succeeded while a function refused every buyer
+- [N3](bug-n3-retired-instances-kept-a-higher-prioritys-room.md): retired instances kept a higher priority's room
+- [N4](bug-n4-an-equal-cut-streams-at-once.md): an equal's claim cut streams at once
+- [N5](bug-n5-a-window-opened-short.md): a window opened short
+- [N6](bug-n6-a-repeated-scale-undid-a-later-one.md): a repeated `scale --id` undid a later one
+- [N8](bug-n8-a-named-node-was-not-cleared.md): a named node was not cleared of a lower priority
+- [N9](bug-n9-instances-full-of-streams-were-never-retired.md): instances that streams filled were never retired
+- [N10](bug-n10-streams-made-no-demand-for-fencing.md): streams made no demand for fencing
+- [N11](bug-n11-every-site-skipped-full-sites.md): `every_site` skipped full sites
+- [N13](bug-n13-rights-stayed-set-aside.md): rights stayed set aside after the quota was raised again
+- [N14](bug-n14-drains-together-stopped-everything.md): drains that were given together stopped everything
+- [N16](bug-n16-a-hold-on-a-dead-node-refused-buyers.md): a hold that named a dead node left buyers with no instance
+- [N17](bug-n17-calls-of-other-revisions.md): planners knew only the main revision's calls
+- [Q4](bug-q4-a-trace-cut-sound-streams.md): a trace cut a sound clone's streams
+- [R17](bug-r17-streams-failed-delete-and-set.md): open streams made `delete` and `set` fail
+
+### Programs and their clones
+
+- [S1](bug-s1-one-address-for-all-instances.md): replicas made the same ids from their address
+- [S2](bug-s2-rack-in-replicas.md): Rack took every client of a replica for 169.254.7.1
+- [S4](bug-s4-other-ways-to-draw.md): some draws from NumPy and Ruby's `Random` were the same in every clone
+- [T3](bug-t3-bytes-left-over-from-read.md): clones read the same first bytes from `math/rand.Read`
+- [S8](bug-s8-sweep-across-pid-namespaces.md): a node in another pid namespace removed a running node's new cgroup
+- [S9](bug-s9-four-more-generators.md): four more standard generators gave the same numbers in every clone
+- [Y1](bug-y1-repeating-timerfd-stops.md): a repeating timerfd with a tick waiting never ticked in a clone
+- [Y2](bug-y2-cancelled-timerfd-fires.md): a cancelled timerfd fired in a clone
+- [O2](bug-o2-clone-with-200-processes.md): a cloned server was killed once it had 200 forked processes
+- [S3](bug-s3-lookup-for-ipv4-alone.md): a lookup for IPv4 alone failed
+- [S5](bug-s5-silent-first-address.md): a host with two addresses could not be reached while the first was silent
+- [S7](bug-s7-files-in-tmp.md): `/tmp` took only 65,536 files
+- [S10](bug-s10-descriptors-for-streams.md): a server had 4,096 descriptors for 3,000 streams
+- [Y3](bug-y3-timerfd-fires-early.md): a timerfd for a point in time fired early in a clone
+- [Y6](bug-y6-timer-of-an-ended-thread.md): a POSIX timer of a thread that had ended failed the deploy
+- [X4](bug-x4-insecure-registry-with-a-name.md): `insecure_registries` did nothing for a host name
+- [X6](bug-x6-first-variant-of-an-index.md): the first image of an index was taken, whatever its variant
+
+### The operator's tools
+
+- [V1](bug-v1-mark-lost-after-answer.md): a rehearsed order's call lost its mark after the answer
+- [V2](bug-v2-copied-mark-stripped.md): a copied rehearsal mark was stripped
+- [Z2](bug-z2-buyers-marked-as-samples.md): buyers' calls were marked as samples
+- [Z4](bug-z4-sample-mark-lost-after-answer.md): a sample's later call arrived as a real one
+- [Q2](bug-q2-failed-scale-audited-as-done.md): a `scale` that failed was audited as `done`
+- [X1](bug-x1-sum-that-the-page-lacked.md): a summary or histogram with no `_sum` gained one
+- [DB1](bug-db1-panel-explains-the-wrong-decision.md): the dashboard explained the wrong decision
+- [DB2](bug-db2-dead-page-looks-live.md): the page of a dead node looked live
+- [DB3](bug-db3-split-counted-as-one-revision.md): the dashboard counted a split as one revision
+- [DB4](bug-db4-latency-drawn-above-the-deadline.md): latencies were drawn above the deadline though none was late
+- [DB5](bug-db5-losses-after-a-delete-or-restart.md): the dashboard's losses were wrong after a delete or a restart
+- [V3](bug-v3-former-token-leaves-no-entry.md): a revoked token's attempts left no entry once its name was used again
+- [V4](bug-v4-token-spreads-a-priority.md): a limited token spread a priority that an admin had set
+- [V5](bug-v5-secret-logged-as-numbers.md): a secret was logged when its bytes were printed as numbers
+- [V6](bug-v6-direct-requests-error-quotes-a-secret.md): a direct request's error quoted a secret
+- [V9](bug-v9-refusal-names-another-function.md): a deploy's refusal named another function to a limited token
+- [V12](bug-v12-login-keeps-a-readable-file.md): `login` put the token in a file that all could read
+- [K41](bug-k41-direct-request-outlives-its-token.md): a revoked token's direct request stayed open
+- [K44](bug-k44-other-names-of-dotenv-files.md): `prod.env` and `.envrc` were shipped with no stop
+- [K48](bug-k48-rehearsal-outlived-token.md): a rehearsal went on after its token was revoked
+- [V10](bug-v10-dashboard-use-leaves-no-entry.md): a revoked token's use at the dashboard left no entry
+- [Z6](bug-z6-tutorial-rehearses-a-deleted-function.md): the tutorial's `rehearse` came after its `delete`
+- [DB6](bug-db6-unreadable-reason-and-healthy-node-down.md): a reason that could not be read, and a healthy node shown as down
+
+### Tests that failed by chance
+
+- [K65](bug-k65-cgroup-removed-before-its-first-process.md): a test failed once with "tasks: no such device"
+
+### Found beside the fixes, or in them
+
+- [J1000](bug-j1000-stop-with-a-stream-strands-a-right.md): a node that is stopped while a stream is open exits with that instance's right
+- [J1000](bug-j1000-stream-strands-a-right.md): a node that stopped with an open stream kept its right
+- [J1001](bug-j1001-drain-with-no-successor.md): a drain ends the only working instance and reports success, though every successor has failed to start
+- [J1002](bug-j1002-stream-holds-the-last-right-at-a-drain.md): at a drain, one open stream keeps a function with a quota of 1 down for all of `stream_grace`
+- [J1003](bug-j1003-private-function-keeps-a-cut-off-node-ready.md): a cut-off node that can run only a private function passes `/readyz`, and refuses every client
+- [J1004](bug-j1004-scale-believes-a-cut-off-node.md): while the first node of a login is cut off, `scale` says that a deployed function does not exist
+- [J1005](bug-j1005-cut-off-node-ends-a-new-tokens-commands.md): while the first node of a login is cut off, commands are told that the cluster does not have a new token
+- [J1020](bug-j1020-time-zone-lost-behind-a-pooler.md): behind PgBouncer, the time zone in a database's address lasts for one statement, so confirmed writes store wrong times
+- [J1021](bug-j1021-no-cancel-behind-a-pooler.md): behind PgBouncer, a context that ends does not cancel its statement, which commits long afterwards
+- [J1022](bug-j1022-cleaning-misses-a-poolers-session.md): behind PgBouncer in transaction mode, a session is not cleaned, so one request's setting sends others' confirmed writes astray
+- [J1023](bug-j1023-no-hook-after-a-restart-behind-a-proxy.md): a server that is restarted behind nginx serves without its hook
+- [J1024](bug-j1024-hook-repeated-behind-a-proxy.md): one server behind nginx gets each hook once for every worker of nginx
+- [J1025](bug-j1025-workers-missed-by-chance.md): a hook misses sound workers by chance, which refuses a quarter of the deploys of nginx with four workers
+- [J1026](bug-j1026-post-sent-hundreds-of-times.md): a Go function's POST that cannot be rewound reaches its host hundreds of times if that resets it with PROTOCOL_ERROR
+- [J1027](bug-j1027-types-of-the-former-database.md): after `secret set` moves a function to a restored database, its statements fail with the former one's type numbers
+- [J1028](bug-j1028-stop-cuts-a-slow-http2-answer.md): behind the shipped HAProxy configuration, a node's orderly stop cuts the answer of an HTTP/2 client on a slow line
+- [J1029](bug-j1029-whiteout-after-a-hard-link.md): a container image's deleted file is still there if the layer that deletes it has made a hard link to it
+- [J1030](bug-j1030-scratch-volume-inside-another.md): a Volume under `scratch_volumes` stays read-only if it lies inside another Volume
+- [J1031](bug-j1031-poolers-settings-discarded.md): a Go function's statement undoes PgBouncer's `connect_query`, so its own and other services' confirmed writes go to the wrong schema
+- [J1032](bug-j1032-late-hook-takes-a-buyers-timeout.md): a late worker's hook is taken out of a buyer's `timeout`, so a sound order gets 504
+- [J1040](bug-j1040-long-pasted-secret-cut-short.md): a secret of over 4,095 bytes that is pasted at the prompt is cut short, and the command succeeds
+- [J1041](bug-j1041-rollback-repeated-as-advised.md): a rollback whose answer is lost says to run it again, and that gives all buyers still older code
+- [J1042](bug-j1042-deploying-again-is-not-safe.md): after a deploy is repeated as its error advises, `rollback` succeeds and leaves the new code serving
+- [J1043](bug-j1043-drain-ends-the-last-working-replica.md): a drain ends a function's last working replica though no successor could start, and reports success
+- [J1044](bug-j1044-set-bars-the-way-back.md): `forktree set` keeps a node from going back to 0.2, though nothing was published
+- [J1045](bug-j1045-drain-waits-for-its-own-permits.md): a draining node waits for a successor that needs the connection permits which it holds itself
+- [J1046](bug-j1046-status-passes-with-a-full-etcd.md): `status` exits with 0, and names no trouble, while a full external etcd refuses every change
+- [J1047](bug-j1047-deleted-secret-given-to-new-replicas.md): new replicas start with a secret that was deleted, and no command says so
+- [J1048](bug-j1048-secret-keeps-a-carriage-return.md): `secret set` keeps the carriage return of a file that was saved on Windows
+- [J1049](bug-j1049-revoked-token-works-during-a-restore.md): in a restore by the recipe, a revoked token works again until step 4, and what it deploys stays
+- [J1050](bug-j1050-large-catalog-never-restarts.md): three voters with sound disks cannot start again once checkpoint and log together pass 1.25 GiB
+- [J1200](bug-j1200-timers-late-after-a-pause.md): after a pause, a Go function's timers waited all over again
+- [J1300](bug-j1300-interrupted-once-leaves-empty-table.md): a Go handler that is interrupted inside `sync.Once` leaves its table empty, and the instance answers from it
+- [J1301](bug-j1301-interrupted-handler-keeps-its-mutex.md): an interrupted Go handler leaves its mutex locked, and the instance is not replaced while another path answers
+- [J1302](bug-j1302-worker-beside-a-server-gets-no-sigterm.md): a worker beside a server that outlasts its grace gets no SIGTERM, and loses confirmed orders
+- [J1303](bug-j1303-clone-overwrites-a-seed-sequence.md): a clone overwrites the program's own NumPy `SeedSequence`
+- [J1304](bug-j1304-server-on-its-host-name-not-at-localhost.md): a replica that listens on its host name is no longer at `localhost`
+- [J1305](bug-j1305-do-block-with-its-own-setting-refused.md): a `DO` block that makes a setting for its own use is refused
+- [J1306](bug-j1306-numpy-set-bit-generator-repeats.md): after `numpy.random.set_bit_generator`, all clones draw the same numbers
+- [J1307](bug-j1307-own-address-from-a-socket-is-shared.md): replicas that learn their own address from a socket all get the host's
+- [J1308](bug-j1308-another-clients-setting-is-put-back.md): behind PgBouncer, the node puts back a setting that another client has reset, so confirmed writes go to the wrong schema
+- [J1320](bug-j1320-rollback-starts-replicas-without-data.md): after a rotation, a rollback during an outage replaces clones with replicas that have no data
+- [J1321](bug-j1321-rollback-after-a-failed-rotation.md): a rollback after a failed rotation takes the function down, and undoing it does not help
+- [J1322](bug-j1322-upgraded-revision-is-never-renewed.md): after the upgrade, a revision whose start always gets a 404 is never renewed or rotated
+- [J1323](bug-j1323-shrinking-data-stops-renewals.md): data under TLS that shrinks by over a quarter stops all renewals and rotations
+- [J1324](bug-j1324-restored-etcd-wants-the-former-token.md): no node starts on an external etcd that is restored from before a change of the join token
+- [J1325](bug-j1325-one-new-token-ends-all-nodes.md): with an external etcd, one node that starts with a new join token ends every running node

@@ -30,6 +30,14 @@ Read these first, in this order.
 ## Keeping the promises
 
 - [publishing](publishing.md): two stored copies, and their repair
+- [catalog-histories](catalog-histories.md): only a descendant replaces a catalog
+- [evidence-for-unwatched-starts](evidence-for-unwatched-starts.md): when a renewal may be published
+- [outgoing-snapshots](outgoing-snapshots.md): one list of what may still run
+- [order-of-a-stop](order-of-a-stop.md): callers end before their callees
+- [whose-call](whose-call.md): which request a call's time and mark come from
+- [two-halves-of-an-exchange](two-halves-of-an-exchange.md): each half of a request ends once
+- [typed-claims](typed-claims.md): room goes by the reason for a need
+- [overdue-starts](overdue-starts.md): a start that hangs is not capacity
 - [orphans](orphans.md): when to leave a parent, and when to give up
 - [etcd-recovery](etcd-recovery.md): a voter never trusts its own disk
 - [fencing](fencing.md): taking a dead node's rights with no clock, and a model of the ledger

@@ -2,6 +2,9 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
+- [promise-checks-after-0.3](promise-checks-after-0.3.md): the promises under cuts, drains and tokens' ends
+- [hunt-programs-after-0.3](hunt-programs-after-0.3.md): what held of poolers, hooks, layers and streams
+- [hunt-operations-after-0.3](hunt-operations-after-0.3.md): what held of power cuts, upgrades and full disks
 - [shop-on-machines](shop-on-machines.md): the shop on 32 machines, where it misses its target
 - [power-with-patches](power-with-patches.md): a loss of power, with patches and cached copies on the disks
 - [shop-on-one-machine](shop-on-one-machine.md): twelve functions on 16 nodes that share 32 cores

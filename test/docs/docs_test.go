@@ -57,12 +57,14 @@ var (
 	notInSlug = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-const promises, knownIssues = "docs/promises.md", "docs/known-issues.md"
+const promises, knownIssues = "docs/promises.md", "README.md#known-issues"
 
 // manual leaves out the journal, which is history, and may name what has since been deleted.
+// The README's last section counts as a page of its own.
 func manual(t *testing.T) map[string]string {
 	all := documents(t)
 	maps.DeleteFunc(all, func(name, _ string) bool { return strings.HasPrefix(name, "journal/") })
+	all["README.md"], all[knownIssues], _ = strings.Cut(all["README.md"], "\n## Known issues\n")
 	return all
 }
 
@@ -162,7 +164,7 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 			unlisted[match[1]] = true
 		}
 	}
-	_, table, found := strings.Cut(documents(t)[knownIssues], "|---|---|---|\n")
+	_, table, found := strings.Cut(manual(t)[knownIssues], "|---|---|---|\n")
 	if !found {
 		t.Fatalf("%s has no table", knownIssues)
 	}
