@@ -21,3 +21,6 @@ hook's calls, cancelled a timer's, and let rehearsed orders be charged. Models t
 Signed traces bring two dangers. A buyer could replay one, so a gateway drops it from a request that has no pass. And the node's own guess
 could give one to a timer's real call, so a call that is not marked never inherits one. The signatures do not expire, because a rehearsed
 order may lie in a queue for any time.
+
+**A wrong guess.** A signed trace was at first proof for ever. But a loop inherits the trace of the request that began it, so
+[real orders were marked](../bugs/bug-j1341-loop-keeps-rehearsed-trace.md). Only what a program copies by its own choice is full proof.

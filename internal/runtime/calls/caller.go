@@ -2,6 +2,7 @@ package calls
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -24,11 +25,13 @@ type Caller struct {
 	timeout  time.Duration
 	calling  atomic.Int64
 
-	mu          sync.Mutex
-	open        []*Request
-	startsUntil time.Time // or until its first request from a gateway
-	rehearsedAt time.Time // when it last got a rehearsal's request
-	stopping    bool
+	mu               sync.Mutex
+	open             []*Request
+	startsUntil      time.Time // or until its first request from a gateway
+	rehearsedAt      time.Time // when it last got a rehearsal's request
+	firstRehearsedAt time.Time
+	boughtAt         time.Time // when it last got a real one
+	stopping         bool
 }
 
 var lastSerial atomic.Uint64
@@ -125,7 +128,9 @@ func (r *Request) Begin() {
 		r.caller.startsUntil = time.Time{}
 	}
 	if r.rehearsal {
-		r.caller.rehearsedAt = r.began
+		r.caller.rehearsedAt, r.caller.firstRehearsedAt = r.began, cmp.Or(r.caller.firstRehearsedAt, r.began)
+	} else if !r.fromNode() && !r.sample {
+		r.caller.boughtAt = r.began
 	}
 	r.caller.open = append(r.caller.open, r)
 }
@@ -193,7 +198,7 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	if waits {
 		made.late, made.Wanted = requests[0].left(now) <= 0, requests[0].outOfTime(now)
 	}
-	made.Mark = c.mark(clues.Proof, requests, now)
+	made.Mark = c.mark(clues, requests, now)
 	terms := make([]chain.Terms, 0, 16)
 	for _, r := range requests {
 		terms = append(terms, r.terms(now, *priority))

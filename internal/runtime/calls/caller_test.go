@@ -169,3 +169,22 @@ func TestAnInstanceWithNoRequestsPassesAMarkOn(t *testing.T) {
 		t.Errorf("the mark is %d", mark)
 	}
 }
+
+func TestALoopThatARehearsedRequestBeganMarksNoRealOrder(t *testing.T) {
+	for name, then := range map[string]func(*Caller){
+		"a buyer has come":      func(c *Caller) { begin(context.Background(), c, clients("b")).End() },
+		"the rehearsal is over": func(*Caller) { time.Sleep(rehearsalLingers) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, header := newCaller(), clients("a")
+			header.Set(abi.RehearsalHeader, "1")
+			begin(t.Context(), c, header).End()
+			loop := Clues{Traceparent: []byte(traceparent("a", "0")), Proof: InRehearsal}
+			before := c.BeginCall(loop, nil).Mark
+			then(c)
+			if after := c.BeginCall(loop, nil).Mark; before != Rehearsal || after != MaybeRehearsal {
+				t.Errorf("the mark is %d, and %d once %s", before, after, name)
+			}
+		})
+	}
+}

@@ -13,8 +13,8 @@ import (
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
 
-// The id and the trace of a rehearsed request are signed. So any node can tell from either that a call is
-// the rehearsal's, however much later it is made, and by whichever instance.
+// The id and the trace of a rehearsed request are signed. So any node can recognise
+// either on a call, however much later it is made, and by whichever instance.
 
 const (
 	// rehearsedID stands between a request's id and its signature.
@@ -71,7 +71,7 @@ func (p Passes) proofOf(clues calls.Clues, copiedMark [][]byte) calls.Proof {
 	case len(copiedMark) > 0, realID.Match(clues.RequestID):
 		return calls.Real
 	case p.marksTrace(clues.Traceparent), p.marksID(clues.ContextOf):
-		return calls.Rehearsed
+		return calls.InRehearsal
 	case len(clues.ContextOf) > 0:
 		return calls.Real
 	}

@@ -19,7 +19,7 @@ func TestACallShowsWhetherItsWorkIsReal(t *testing.T) {
 		"a copied mark":                  {calls.Clues{ContextOf: []byte(id)}, [][]byte{[]byte("1")}, calls.Rehearsed},
 		"a copy of no mark":              {calls.Clues{ContextOf: markedID}, [][]byte{[]byte("undefined")}, calls.Real},
 		"a queued order's id":            {calls.Clues{RequestID: markedID, ContextOf: []byte(id)}, nil, calls.Rehearsed},
-		"a queued order's trace":         {calls.Clues{Traceparent: markedTrace, ContextOf: []byte(id)}, nil, calls.Rehearsed},
+		"a queued order's trace":         {calls.Clues{Traceparent: markedTrace, ContextOf: []byte(id)}, nil, calls.InRehearsal},
 		"a real order in a marked trace": {calls.Clues{RequestID: []byte(id), Traceparent: markedTrace}, nil, calls.Real},
 		"another cluster's":              {clues: calls.Clues{RequestID: []byte(theirs.markID(id)), Traceparent: theirs.markTrace([]byte(trace))}},
 	} {
