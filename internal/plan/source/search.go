@@ -54,6 +54,9 @@ func (m *Machine) judgeRate(tick time.Duration) {
 	if slices.ContainsFunc(m.conns, func(c *conn) bool { return c.serving() && c.spare() < int(c.size) }) {
 		r.busy, r.offered = r.busy+tick, m.awake
 	}
+	if m.config.Patient && slices.ContainsFunc(m.conns, func(c *conn) bool { return c.planned && c.serving() && !c.peer }) {
+		r.offered = m.awake // a wait for its turn is no sign that nobody has the chunks
+	}
 	elapsed := m.awake - r.periodAt
 	if elapsed < period {
 		return
@@ -155,6 +158,10 @@ func (m *Machine) anyStripe() *stripe {
 // judgeFind takes the first offer of a node that the search has dialled.
 func (m *Machine) judgeFind(c *conn) {
 	r := &m.search
+	if m.config.Patient && slices.Contains(m.stripes, c.stripe) && slices.Index(c.stripe.sources, c.node) == 0 {
+		c.planned = true // its own parent is back, and may offer nothing until its turn
+		return
+	}
 	if !m.offers(c) {
 		m.close(c)
 		return
