@@ -1,6 +1,10 @@
 package node
 
-import "github.com/forktree/forktree/internal/control/catalog"
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/control/catalog"
+)
 
 const wasDeleted = "the function was deleted"
 
@@ -31,6 +35,8 @@ func (l *loop) dismiss(f *function) {
 	f.record, f.main, f.canary, f.dismissed = catalog.Function{}, nil, nil, true
 	delete(l.unservable, f)
 	l.output.Forget(f.name)
+	l.forgetHistory(f)
+	l.past.NoteDeleted(f.name, time.Now())
 	l.scaleOuts.fail(f.name, wasDeleted)
 }
 

@@ -122,6 +122,7 @@ func (l *loop) deploy(f *function, record catalog.Function) {
 	case f.front == nil:
 		f.front = l.gateway.Add(record.Spec, f.pool, l.fleet.Rank(l.Name))
 	case !f.rules.Deployed():
+		l.forgetHistory(f) // requests may have ended since the delete
 		f.front.SetSpec(record.Spec)
 		f.front.Reinstate()
 	case f.record.Deletions != record.Deletions: // this node never saw the tombstone

@@ -4,55 +4,31 @@ import (
 	"context"
 	"time"
 
-	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/history"
 )
 
 // recordHistory reads the gateway's counters as each period ends by the agreed time, so that all nodes' steps line up.
-func (n *node) recordHistory(ctx context.Context, log *history.Log) {
+func (n *node) recordHistory(ctx context.Context) {
 	untilNext := func() time.Duration {
 		now := n.clock.Now()
 		return now.Truncate(history.Period).Add(history.Period).Sub(now)
 	}
-	periodOver := time.NewTimer(untilNext())
-	defer periodOver.Stop()
-	for view := n.catalog.View(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-view.Stale():
-			before := view
-			view = n.catalog.View()
-			n.forgetNamesakes(log, before, view)
-		case <-periodOver.C:
-			now := n.clock.Now().Round(history.Period) // the agreed time may have been set back a little meanwhile
-			for _, f := range *n.loop.functions.Load() {
-				if counters := f.front.Counters(); counters.Entered > 0 {
-					log.Record(now, f.name, historyCounts(counters, f.front.Latencies()))
-				}
+	for poll.Sleep(ctx, untilNext()) {
+		now := n.clock.Now().Round(history.Period) // the agreed time may have been set back a little meanwhile
+		for _, f := range *n.loop.functions.Load() {
+			if counters := f.front.Counters(); counters.Entered > 0 {
+				n.past.Record(now, f.name, historyCounts(counters, f.front.Latencies()))
 			}
-			log.Expire(now)
-			periodOver.Reset(untilNext())
 		}
+		n.past.Expire(now)
 	}
 }
 
-// forgetNamesakes keeps a deleted function's past from a later one of its name, with which it shares the gateway's counters.
-func (n *node) forgetNamesakes(log *history.Log, before, view *catalog.View) {
-	for _, f := range *n.loop.functions.Load() {
-		old, was := before.Functions[f.name]
-		current, is := view.Functions[f.name]
-		if was == is && old.Deletions == current.Deletions {
-			continue
-		}
-		if was {
-			log.NoteDeleted(f.name, time.Now())
-		}
-		if current.Deletions > 0 { // not at the deletion, since requests end after it
-			log.Forget(f.name, historyCounts(f.front.Counters(), f.front.Latencies()))
-		}
-	}
+// forgetHistory keeps a deleted function's requests from a later one of its name, with which it shares the gateway's counters.
+func (n *node) forgetHistory(f *function) {
+	n.past.Forget(f.name, historyCounts(f.front.Counters(), f.front.Latencies()))
 }
 
 func historyCounts(counters gateway.Counters, latencies gateway.Latencies) history.Counts {

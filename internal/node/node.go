@@ -40,6 +40,7 @@ import (
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/telemetry/history"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
 
@@ -47,6 +48,7 @@ type node struct {
 	Config
 	events    event.Log
 	output    output.Log
+	past      history.Log
 	witness   fence.Witness
 	clock     wallclock.Clock
 	databases *pgpool.Pools

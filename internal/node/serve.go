@@ -20,7 +20,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
-	"github.com/forktree/forktree/internal/telemetry/history"
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.
@@ -37,10 +36,9 @@ func (n *node) serve(stop context.Context) error {
 	fencing, stopFencing := context.WithCancel(ctx)
 	defer stopFencing()
 	go n.fenceDeadNodes(fencing)
-	var past history.Log
-	go n.recordHistory(ctx, &past)
+	go n.recordHistory(ctx)
 	control := api.NewServer(api.Config{
-		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events, History: &past,
+		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events, History: &n.past,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain, Calls: n.calls,
 		Direct:     directPort{n, publisher},
 		Rehearsals: api.Rehearsals{Passes: n.passes(), Read: n.readForRehearsal},

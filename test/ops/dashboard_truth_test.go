@@ -2,6 +2,7 @@ package ops
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -162,7 +163,14 @@ func TestDashboardCountsThroughASplitADeleteAndARestart(t *testing.T) {
 	const ended = "sum([...past.steps.values()], endedOf)"
 	buy := func(requests int) {
 		for range requests {
-			clustertest.Get(t, cluster.Nodes[0].GatewayURL()+"/function/shop/")
+			clustertest.Eventually(t, func() error {
+				response, err := http.Get(cluster.Nodes[0].GatewayURL() + "/function/shop/")
+				must(t, err)
+				if response.Body.Close(); response.StatusCode == http.StatusNotFound { // any other ending is counted
+					return errors.New("the node has yet to hear of the function")
+				}
+				return nil
+			})
 		}
 	}
 	run(t, forktree(t, cluster, "scale", "shop", "4"))
