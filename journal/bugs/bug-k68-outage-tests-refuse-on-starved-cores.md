@@ -1,0 +1,19 @@
+# K68: tests of outages had buyers refused on a crowded machine
+
+**Seen.** `TestFullDisksStopDeploysButNotSales` and `TestSalesAndScaleOutGoOnWhileEtcdIsDown` once had 1% to 3% refused, in the same four
+seconds. A model ran them on three shared cores, with each refusal logged in all but the first row.
+
+| Workload | Runs | Refused |
+|---|---|---|
+| Each test, beside builds and other tests | 3 | 0 |
+| The second, with 24 busy loops during its spike | 2 | 0 |
+| The second, with 60 | 2 | 13 of 8,711, and 0 |
+| The first one's cluster and load, with all nodes stopped at once for 0.5 to 4 s | 7 | 0 |
+
+**Wrong guess.** That one stall inflates the estimates of waits. The last row shows no such refusal.
+
+**Cause, in the run that failed.** Requests of 20 ms took 50, and the quota was nearly all in use. Two were refused behind 200 others. Eleven used
+up their three attempts with over 3.5 s left, early in the scale-out, while a peer with lazy clones was quoting 8.7 s.
+
+**Not fixed.** Those eleven might have been served if a peer's refusal cost no attempt while more instances are expected. That changes routing
+under every overload, and was not tried. Both tests are unchanged. The six others that once failed in this way were not run.
