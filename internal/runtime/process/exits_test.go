@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // inFinalizer keeps the main thread in a finalizer from the first sale until a signal's handler raises something.
@@ -80,4 +81,19 @@ func TestReplicaWhoseScriptNeedsAnUnsetPYTHONPATHStarts(t *testing.T) {
 	fn.Command = []string{"sh", "-c", "PYTHONPATH=${PYTHONPATH:-/app/lib} exec /usr/bin/python3 server.py"}
 	s := packaged(t, fn, artifact)
 	expect(t, s.replica(s.whole()), `answer = os.environ["PYTHONPATH"]`, "/app/lib")
+}
+
+func TestSIGTERMWithinAFinalizerEndsAPythonServerThatTakesNoAgent(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "K71")
+	_, host, port := upstream(t)
+	fn, artifact := unrulyFolder(t, fmt.Sprintf(inFinalizer, "Cart()", port, "stop = lambda *_: sys.exit()"))
+	fn.Command, fn.AllowHosts, fn.Grace = []string{"/usr/bin/python3", "-I", "server.py"}, []string{host}, 5*time.Second
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	expect(t, in, "sold.append(1); finalizing.wait()", "")
+	in.Stop()
+	if <-in.Gone(); in.CutOff() != "" {
+		bug.Errorf("%s", in.CutOff())
+	}
 }
