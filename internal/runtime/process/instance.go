@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +42,7 @@ type instance struct {
 	isPHP   atomic.Pointer[bool] // see readsOneRequest
 	isNode  atomic.Pointer[bool] // see Probe
 	skips   atomic.Pointer[bool] // see skipsBodies
+	workers workerWatch
 	calls   *egress.Session
 	caller  *calls.Caller // nil if it calls no function
 	missed  atomic.Int64  // requests in a row that it left unanswered
@@ -92,6 +95,7 @@ func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, af
 		afterwards()
 		return err
 	}
+	in.workers.Cell, in.workers.List = in.cell, func() []int { return slices.Collect(maps.Keys(in.listeners().onPort)) }
 	ctx, cancel := context.WithCancel(in.runtime.ctx)
 	in.runtime.spawn(func() {
 		select {
@@ -101,6 +105,7 @@ func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, af
 			<-in.cell.Gone()
 		}
 		cancel()
+		in.workers.Close()
 		in.output.End()
 		afterwards()
 		close(in.gone)
@@ -156,11 +161,12 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 	c := in.client
 	c.kept, c.direct = in.kept, whole && !abi.IsSample(request.Head)
 	c.skims = c.skims && whole && !c.direct
+	killed := in.workers.beforeRequest()
 	got, err := c.exchange(ctx, dst, request, terms{deadline, whole})
 	if got.Body != nil {
 		open.StopClock()
 		in.streams.Add(1)
-		got.Body = &judgedBody{Body: got.Body, in: in, open: open, unframed: got.unframed}
+		got.Body = &judgedBody{Body: got.Body, in: in, open: open, unframed: got.unframed, killed: killed}
 		return got.Answer, nil
 	}
 	if request.Body != nil { // which may have taken any time
@@ -169,7 +175,10 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 	if request.Body != nil && err == nil {
 		deadline = deadline.Add(in.fn.Timeout)
 	}
-	if err := in.judge(err, got.unframed, deadline); err != nil {
+	if err != nil {
+		return answer, in.judge(err, false, deadline)
+	}
+	if err := in.judgeEnd(got.unframed, killed, deadline); err != nil {
 		return answer, err
 	}
 	return got.Answer, nil
@@ -181,6 +190,7 @@ type judgedBody struct {
 	in       *instance
 	open     *calls.Request
 	unframed bool
+	killed   int // see workerWatch
 	end      error
 	closing  sync.Once
 }
@@ -191,7 +201,7 @@ func (b *judgedBody) Next() ([]byte, error) {
 	}
 	piece, err := b.Body.Next()
 	if exchange.IsEarlyEnd(piece, err) && b.unframed {
-		if b.end, b.unframed = b.in.judge(nil, true, time.Now().Add(b.in.fn.Timeout)), false; b.end != nil {
+		if b.end, b.unframed = b.in.judgeEnd(true, b.killed, time.Now().Add(b.in.fn.Timeout)), false; b.end != nil {
 			return nil, b.end
 		}
 	}
@@ -199,7 +209,7 @@ func (b *judgedBody) Next() ([]byte, error) {
 	case nil, exchange.ErrClosed:
 		return piece, err
 	case io.EOF:
-		b.end = cmp.Or(b.in.judge(nil, b.unframed, time.Now().Add(b.in.fn.Timeout)), io.EOF)
+		b.end = cmp.Or(b.in.judgeEnd(b.unframed, b.killed, time.Now().Add(b.in.fn.Timeout)), io.EOF)
 	default:
 		b.end = b.in.judge(err, false, time.Time{})
 	}
@@ -213,6 +223,14 @@ func (b *judgedBody) Close() {
 		b.in.streams.Add(-1)
 		b.in.finish()
 	})
+}
+
+// judgeEnd is judge for an answer that has ended cleanly.
+func (in *instance) judgeEnd(unframed bool, killed int, deadline time.Time) error {
+	if err := in.judge(nil, unframed, deadline); err != nil || !unframed {
+		return err
+	}
+	return in.workers.judge(killed)
 }
 
 // judge takes how an answer has ended, and returns one of package runtime's errors unless it is

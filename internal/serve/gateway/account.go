@@ -182,6 +182,16 @@ func (a *account) lend() (bytes int64) {
 	return bytes
 }
 
+// addFixed raises what the connection itself is charged, from the next hold or reclaim on.
+func (a *account) addFixed(bytes int64) {
+	a.budget.mu.Lock() // the search for stalled clients reads it
+	defer a.budget.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.fixed += bytes
+	a.beforeLent += bytes
+}
+
 func (a *account) reclaim() {
 	a.mu.Lock()
 	a.lent = false

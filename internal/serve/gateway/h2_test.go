@@ -30,7 +30,7 @@ func TestHTTP2ComesAfterTheProxyProtocolAndTLS(t *testing.T) {
 	certified := httptest.NewUnstartedServer(nil)
 	certified.StartTLS()
 	defer certified.Close()
-	certificates := &Certificates{readAt: time.Now().Add(time.Hour)}
+	certificates := &Certificates{}
 	certificates.current.Store(&certified.TLS.Certificates)
 	shop := newShop(t, false, Options{Proxies: trusting(ProxyProtocol)})
 	s := serve(t, shop.handler, func(s *Server) {

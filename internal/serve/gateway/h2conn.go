@@ -10,7 +10,10 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/forktree/forktree/internal/plan/fair"
 )
@@ -24,6 +27,8 @@ const (
 	// A connection carries up to h2Streams requests at once, each of which may send h2Window bytes ahead of its reader.
 	h2Streams, h2Window = 250, 256 << 10
 	h2FrameBytes        = 16 << 10
+	// h2MostLinger bounds the wait for a client that was told to go away, and may still be reading.
+	h2MostLinger = 2 * time.Minute
 )
 
 var errHTTP2 = errors.New("the client speaks HTTP/2")
@@ -36,23 +41,29 @@ type h2Conn struct {
 	net.Conn
 	client *client
 	in     *bufio.Reader
+	frames frameScanner
 	out    cork
 	server http.Server
 	closed context.Context
 	close  context.CancelFunc
 
+	reading sync.Mutex   // net/http's last read may outlast its Close
+	readBy  atomic.Int64 // the budget's age at which a client that keeps to steadyRate has all that was written
+
 	mu                      sync.Mutex
 	uses, requests, streams int
+	leaving, lingers        bool        // it was told to go away; net/http has then ended it in good order
 	place                   *openStream // while it has streams, the connection counts in their room
+	room                    *streamRoom
 }
 
 // serveHTTP2 returns when the connection has ended.
 func (c *client) serveHTTP2() {
 	h := &h2Conn{Conn: c.conn, client: c, in: bufio.NewReaderSize(io.MultiReader(bytes.NewReader(c.preface), c.conn), 1<<10)}
-	h.out.to = c.conn
+	h.out.to, h.frames.skip = c.conn, len(http2.ClientPreface)
 	h.closed, h.close = context.WithCancel(context.Background())
 	h.server = http.Server{
-		Handler: h, Protocols: new(http.Protocols), MaxHeaderBytes: maxHeaderBytes, IdleTimeout: idleTimeout,
+		Handler: h, Protocols: new(http.Protocols), MaxHeaderBytes: h2HeaderBytes, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(c.server.log.Handler(), slog.LevelDebug), DisableGeneralOptionsHandler: true,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: h2Streams, MaxReadFrameSize: h2FrameBytes,
@@ -71,17 +82,58 @@ func (c *client) serveHTTP2() {
 	}
 	_ = h.server.Serve(&oneConnection{conn: h, addr: h.LocalAddr()}) // it ends at the second Accept, and the connection goes on
 	<-h.closed.Done()
+	h.linger()
+}
+
+// linger lets the client close first. It sends frames as it reads, a closed socket would answer
+// those with a reset, and the kernel or a proxy would then drop what is still on its way.
+func (h *h2Conn) linger() {
+	h.mu.Lock()
+	lingers := h.lingers
+	h.mu.Unlock()
+	if c := h.client; lingers && !c.account.wasShed() {
+		c.account.awaitClient(time.Duration(h.readBy.Load()) - time.Since(c.server.budget.born))
+		_ = c.conn.CloseWrite() // the connection ends however these do
+		_, _ = io.Copy(io.Discard, h)
+	}
 }
 
 func (h *h2Conn) Read(p []byte) (int, error) {
+	h.reading.Lock()
+	defer h.reading.Unlock()
 	defer h.client.account.noteProgress() // it may be a request, whose handler has yet to start
-	return h.in.Read(p)
+	n, err := h.in.Read(p)
+	if h.frames.scan(p[:n]) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.client.account.addFixed(h2LongHeaderBytes)
+		if h.streams > 0 {
+			h.room.leave(h.place)
+			h.place.fixed += h2LongHeaderBytes
+			h.room.enter(h.place)
+		} else if !h.client.account.hold(h2Bytes) {
+			return 0, errNoRoom
+		}
+	}
+	return n, err
 }
 
-func (h *h2Conn) Write(p []byte) (int, error) { return h.out.Write(p) }
+func (h *h2Conn) Write(p []byte) (int, error) {
+	now := time.Since(h.client.server.budget.born)
+	by := max(now, time.Duration(h.readBy.Load())) + time.Duration(len(p))*time.Second/steadyRate
+	h.readBy.Store(int64(min(by, now+h2MostLinger)))
+	return h.out.Write(p)
+}
 
 func (h *h2Conn) Close() error {
 	defer h.close()
+	h.mu.Lock()
+	lingers := h.leaving && h.requests == 0
+	h.lingers = lingers
+	h.mu.Unlock()
+	if lingers {
+		return nil
+	}
 	return h.Conn.Close()
 }
 
@@ -92,6 +144,9 @@ func (h *h2Conn) SetWriteDeadline(time.Time) error { return nil }
 
 // goAway tells the client to begin no more requests here. The connection ends with the last that it has.
 func (h *h2Conn) goAway() {
+	h.mu.Lock()
+	h.leaving = true
+	h.mu.Unlock()
 	ended, end := context.WithCancel(context.Background())
 	end()
 	if h.server.Shutdown(ended) == nil { // it had not begun to serve, and now never will
@@ -128,6 +183,7 @@ func (h *h2Conn) streamOpened(room *streamRoom, client fair.Client) {
 	h.streams++
 	if h.streams == 1 {
 		h.place = &openStream{client: client, fixed: h.client.account.lend(), socket: true, grace: -1, abort: func() {}}
+		h.room = room
 		room.enter(h.place)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -75,12 +76,14 @@ func (h *h2Conn) mayBeReady(event int16) bool {
 func (x *Exchange) takeHeader(r *http.Request) {
 	x.account.awaitClient(readTimeout)
 	x.request.Reset()
-	header, size := &x.request.Header, len(r.RequestURI)
+	header, size, text := &x.request.Header, len(r.RequestURI), len(r.RequestURI)+len(r.Host)
 	header.DisableSpecialHeader()
 	header.SetMethod(r.Method)
 	for name, values := range r.Header {
 		for _, value := range values {
-			header.Add(name, value)
+			if text += int(hpack.HeaderField{Name: name, Value: value}.Size()); text <= maxHeaderBytes || name == "Content-Type" {
+				header.Add(name, value)
+			}
 			size += 2*(len(name)+len(value)) + parsedFieldBytes
 		}
 	}
@@ -96,6 +99,10 @@ func (x *Exchange) takeHeader(r *http.Request) {
 	switch {
 	case x.h2.ofHog:
 		x.unreadable = overShare
+	case len(r.RequestURI) > maxHeaderBytes:
+		x.unreadable = targetTooLong
+	case text > maxHeaderBytes:
+		x.unreadable = tooManyHeaders
 	case strings.EqualFold(r.Method, http.MethodConnect):
 		x.unreadable = noTunnel
 	case err != nil || !httpguts.ValidHeaderFieldName(r.Method) || strings.Contains(x.uri, " "): // in HTTP/1 they would say more

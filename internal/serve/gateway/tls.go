@@ -7,9 +7,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/forktree/forktree/internal/peer/lobby"
 )
@@ -22,9 +22,6 @@ type Certificates struct {
 	certFiles, keyFiles []string
 	log                 *slog.Logger
 	current             atomic.Pointer[[]tls.Certificate]
-
-	reading sync.Mutex // guards readAt
-	readAt  time.Time
 }
 
 // LoadCertificates reads pairs of PEM files. A client gets the first
@@ -37,12 +34,12 @@ func LoadCertificates(certFiles, keyFiles []string, log *slog.Logger) (*Certific
 	if err := c.read(); err != nil {
 		return nil, err
 	}
+	followFiles(weak.Make(c))
 	return c, nil
 }
 
 // read takes every pair that is sound. A bad one keeps what it had.
 func (c *Certificates) read() (err error) {
-	c.readAt = time.Now()
 	pairs := make([]tls.Certificate, len(c.certFiles))
 	if old := c.current.Load(); old != nil {
 		copy(pairs, *old)
@@ -58,23 +55,20 @@ func (c *Certificates) read() (err error) {
 	return err
 }
 
-// pairs never waits for the disk: a reading that it starts is for later callers.
-func (c *Certificates) pairs() []tls.Certificate {
-	if c.reading.TryLock() {
-		if time.Since(c.readAt) < rereadEvery {
-			c.reading.Unlock()
-		} else {
-			go c.reread()
-		}
-	}
-	return *c.current.Load()
-}
+func (c *Certificates) pairs() []tls.Certificate { return *c.current.Load() }
 
-func (c *Certificates) reread() {
-	defer c.reading.Unlock()
-	if err := c.read(); err != nil {
-		c.log.Warn("the gateway keeps the certificate that it has for each bad pair", "err", err)
-	}
+// followFiles reads them again and again, for as long as anybody has the certificates. So no client waits for the disk.
+func followFiles(of weak.Pointer[Certificates]) {
+	time.AfterFunc(rereadEvery, func() {
+		c := of.Value()
+		if c == nil {
+			return
+		}
+		if err := c.read(); err != nil {
+			c.log.Warn("the gateway keeps the certificate that it has for each bad pair", "err", err)
+		}
+		followFiles(of)
+	})
 }
 
 // Expiry is when the first of them runs out.

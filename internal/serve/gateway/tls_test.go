@@ -17,6 +17,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func serveTLS(t *testing.T, curves ...tls.CurveID) *Server {
@@ -70,6 +72,22 @@ func writePair(t *testing.T, path string) []byte {
 		t.Fatal(err)
 	}
 	return certificate
+}
+
+func TestFirstClientAfterARenewalGetsTheNewCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shop := filepath.Join(t.TempDir(), "shop")
+		writePair(t, shop)
+		c, err := LoadCertificates([]string{shop + ".crt"}, []string{shop + ".key"}, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		renewed := writePair(t, shop)
+		time.Sleep(2 * rereadEvery)
+		if !slices.Equal(c.pairs()[0].Leaf.Raw, renewed) {
+			t.Error("it got the old one")
+		}
+	})
 }
 
 func TestABadPairKeepsItsCertificateAndTheOthersAreRenewed(t *testing.T) {
