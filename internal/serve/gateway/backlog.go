@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -9,17 +10,12 @@ import (
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// dropSYN is a socket filter, which sees a TCP segment from its header on.
-var dropSYN = []unix.SockFilter{
-	{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 13}, // the flags
-	{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: 0x02, Jf: 1},
-	{Code: unix.BPF_RET | unix.BPF_K, K: 0},
-	{Code: unix.BPF_RET | unix.BPF_K, K: 1<<32 - 1},
-}
+// noInterface is an index that no network interface has. A listener that is bound to it gets no SYN, which takes no privilege.
+const noInterface = math.MaxInt32
 
 // emptyBacklog lets no more connections begin, and waits until those that have are
 // accepted. Closing the listener would reset them, though their requests are sent.
-// A client whose SYN is dropped sends it again, and is then cleanly refused.
+// Later clients are cleanly refused, and handshakes that are under way still end.
 func (s *Server) emptyBacklog(ctx context.Context) {
 	listener, ok := s.listener.(syscall.Conn)
 	if !ok {
@@ -30,7 +26,7 @@ func (s *Server) emptyBacklog(ctx context.Context) {
 		return
 	}
 	raw.Control(func(fd uintptr) {
-		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(dropSYN)), Filter: &dropSYN[0]})
+		err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, noInterface)
 	})
 	// The last wait begins with an empty backlog, so that what was accepted is also served.
 	for waiting := err == nil; waiting; {

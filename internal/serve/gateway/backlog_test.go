@@ -3,33 +3,28 @@ package gateway
 import (
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
-func mayFilterTCP(t *testing.T) bool {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		t.Fatal(err)
+// drainWithoutPrivilege uses a thread of its own, which ends with its goroutine.
+func drainWithoutPrivilege(t *testing.T, s *Server) {
+	runtime.LockOSThread()
+	var none [2]unix.CapUserData
+	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+		t.Error(err)
 	}
-	defer unix.Close(fd)
-	filter := unix.SockFprog{Len: uint16(len(dropSYN)), Filter: &dropSYN[0]}
-	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter) != unix.EPERM
+	s.Drain(t.Context())
 }
 
 // These clients check no readiness, and open a connection for each request.
 func TestDrainResetsNoConnectionThatItLetBegin(t *testing.T) {
 	s := serve(t, echo)
-	fail := t.Errorf
-	if !mayFilterTCP(t) {
-		fail = testenv.KnownBug(t, "J980").Errorf
-	}
 	var answered atomic.Int64
 	var clients sync.WaitGroup
 	for range 8 {
@@ -41,7 +36,7 @@ func TestDrainResetsNoConnectionThatItLetBegin(t *testing.T) {
 				}
 				io.WriteString(conn, "GET / HTTP/1.1\r\nHost: shop\r\nConnection: close\r\n\r\n")
 				if _, err := conn.Read(make([]byte, 1)); err != nil {
-					fail("a request that was sent got no answer: %v", err)
+					t.Errorf("a request that was sent got no answer: %v", err)
 				}
 				conn.Close()
 				answered.Add(1)
@@ -51,6 +46,6 @@ func TestDrainResetsNoConnectionThatItLetBegin(t *testing.T) {
 	for answered.Load() < 50 && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	s.Drain(t.Context())
+	clients.Go(func() { drainWithoutPrivilege(t, s) })
 	clients.Wait()
 }
