@@ -11,18 +11,20 @@ const lookEvery = 100 * time.Millisecond
 // A Watchdog keeps the time limits of an exchange whose messages are not both whole. Until the answer's head, the function may
 // keep it waiting for the timeout at a time. Any other wait, which may be the client's doing, is bounded by the idle limit.
 type Watchdog struct {
-	timeout, idle time.Duration
-	cut           func()
-	done          chan struct{}
+	cut  func()
+	done chan struct{}
 
-	mu       sync.Mutex // guards the rest
-	timer    *time.Timer
-	due      time.Time
-	failure  error // at that time
-	answered bool
-	over     bool
-	cause    error
-	held     bool // see AwaitReader
+	mu            sync.Mutex // guards the rest
+	timeout, idle time.Duration
+	finishing     bool // see AwaitRest
+	timer         *time.Timer
+	due           time.Time
+	failure       error // at that time
+	answered      bool
+	clientsTurn   bool
+	over          bool
+	cause         error
+	held          bool // see AwaitReader
 
 	backlog func() int // see Follow
 	moved   func()
@@ -52,6 +54,11 @@ func (w *Watchdog) Follow(backlog func() int, moved func()) {
 func (w *Watchdog) AwaitFunction() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.awaitFunction()
+}
+
+func (w *Watchdog) awaitFunction() {
+	w.clientsTurn = false
 	if w.backlog != nil {
 		w.unread = unknownBacklog
 	}
@@ -59,6 +66,10 @@ func (w *Watchdog) AwaitFunction() {
 }
 
 func (w *Watchdog) allowFunction() {
+	if w.finishing {
+		w.allow(w.timeout, ErrIdle)
+		return
+	}
 	if w.answered {
 		w.allow(w.idle, ErrIdle)
 		return
@@ -73,7 +84,7 @@ func (w *Watchdog) allowFunction() {
 func (w *Watchdog) AwaitClient() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.unread = 0
+	w.unread, w.clientsTurn = 0, true
 	w.allow(w.idle, ErrIdle)
 }
 
@@ -83,6 +94,18 @@ func (w *Watchdog) Answered() {
 	defer w.mu.Unlock()
 	w.answered, w.held = true, false
 	w.allow(w.idle, ErrIdle)
+}
+
+// AwaitRest says that the answer has ended before the request, and for how long at a time each side may now hold that up.
+func (w *Watchdog) AwaitRest(function, client time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.finishing, w.timeout, w.idle = true, min(function, w.idle), min(client, w.idle)
+	if w.clientsTurn {
+		w.allow(w.idle, ErrIdle)
+	} else {
+		w.awaitFunction()
+	}
 }
 
 // AwaitReader stops the clock until Answered, while some of the answer is on its way. Buffers

@@ -239,7 +239,6 @@ func (x *transfer) write() {
 	if x.uploads() {
 		x.watch(time.Until(x.deadline))
 		x.upload = newUpload(x.Request, x.inHead, x.dog)
-		x.followBacklog()
 		x.sent = inBackground(x.writeUpload)
 		return
 	}
@@ -261,10 +260,10 @@ func (x *transfer) writeUpload() {
 	}
 }
 
-func (x *transfer) followBacklog() {
-	if conn, tells := x.conn.(interface{ Backlog() int }); tells {
-		x.dog.Follow(conn.Backlog, x.Moved)
-	}
+// A watchable connection can tell what the server has done with its end. See jail.Conn.
+type watchable interface {
+	Backlog() int
+	Abandoned() bool
 }
 
 // sending is what the exchange's end waits for after the answer's, or nil.
@@ -289,6 +288,9 @@ func (x *transfer) watch(timeout time.Duration) {
 			x.conn.Close()
 		}
 	})
+	if conn, tells := x.conn.(watchable); tells {
+		x.dog.Follow(conn.Backlog, x.Moved)
+	}
 }
 
 // await reads the answer for as long as it may be whole, and meanwhile passes on a hang-up. It is not whole while the request goes on.
@@ -356,7 +358,6 @@ func (x *transfer) download(r *http1Response) *download {
 	}
 	if r.status == http.StatusSwitchingProtocols {
 		x.upload = newUpload(x.Request, 0, x.dog)
-		x.followBacklog()
 		x.sent = inBackground(func() {
 			if x.upload.copyTo(x.conn.Write) {
 				_ = x.conn.CloseWrite() // a failure shows in the download
@@ -365,7 +366,11 @@ func (x *transfer) download(r *http1Response) *download {
 	}
 	rest, goesOn := r.rest, r.echoed && r.goesOn
 	finish := func(whole bool) { x.finish(whole && goesOn && !rest.surplus) }
-	return newDownload(x.dog, &rest, rest.fields, x.sending(), finish)
+	d := &download{from: &rest, trailer: rest.fields, sent: x.sending(), dog: x.dog, finish: finish}
+	if conn, tells := x.conn.(watchable); tells {
+		d.abandoned = conn.Abandoned
+	}
+	return d.begin(x.client, r.status)
 }
 
 // finish keeps the connection or closes it, and returns when nothing more of the request will be read.

@@ -42,9 +42,10 @@ type h2cTransfer struct {
 	dog   *runtime.Watchdog
 	rest  *replay // nil if the request is whole
 
-	stream atomic.Pointer[h2c.Stream]
-	sent   chan struct{} // closed once nothing more is written to that
-	grpc   bool          // by the answer
+	stream  atomic.Pointer[h2c.Stream]
+	sent    chan struct{} // closed once nothing more is written to that
+	grpc    bool          // by the answer
+	refusal bool          // likewise
 }
 
 // exchangeH2C is client.exchange. A request whose client hangs up is reset.
@@ -158,7 +159,7 @@ func (x *h2cTransfer) write(s *h2c.Stream) {
 		s.WriteHead(x.head, true)
 		return
 	}
-	if !s.WriteHead(x.head, false) || !s.WriteBody(first, whole) || whole || !x.rest.copyTo(s) {
+	if !s.WriteHead(x.head, false) || !x.writeFirst(s, first, whole) || whole || !x.rest.copyTo(s) {
 		return
 	}
 	var trailer []hpack.HeaderField
@@ -170,6 +171,19 @@ func (x *h2cTransfer) write(s *h2c.Stream) {
 	s.WriteEnd(trailer)
 }
 
+// writeFirst sends the part of the body that came with the head.
+func (x *h2cTransfer) writeFirst(s *h2c.Stream, part []byte, last bool) bool {
+	for ; len(part) > smallBody; part = part[smallBody:] {
+		if !s.WriteBody(part[:smallBody], false) {
+			return false
+		}
+		if x.rest != nil || s.Answered() { // a whole request has one timeout for all until then
+			x.dog.AwaitFunction()
+		}
+	}
+	return s.WriteBody(part, last)
+}
+
 // read returns an answer that has a Body, unless both halves of the exchange are soon over.
 func (x *h2cTransfer) read(dst []byte, head *http.Response) (reply, error) {
 	r, err := newResponse(head, x.asked.Method, nil)
@@ -177,6 +191,7 @@ func (x *h2cTransfer) read(dst []byte, head *http.Response) (reply, error) {
 		return reply{}, err
 	}
 	s, sent := x.stream.Load(), x.sent
+	x.refusal = isRefusal(r.status)
 	if x.grpc = r.isGRPC(); x.grpc || x.asked.Method == http.MethodHead { // gRPC's status ends a call both ways
 		sent = nil
 	}
@@ -194,7 +209,8 @@ func (x *h2cTransfer) read(dst []byte, head *http.Response) (reply, error) {
 	answer, over, err := r.answer(dst, whole, s.Trailer, sent)
 	if err == nil && !over {
 		_ = s.SetReadDeadline(time.Time{}) // which cannot fail
-		answer.Body = newDownload(x.dog, s, s.Trailer, sent, x.finish)
+		rest := &download{from: s, trailer: s.Trailer, sent: sent, dog: x.dog, finish: x.finish}
+		answer.Body = rest.begin(x.client, r.status)
 	}
 	return reply{Answer: answer}, err
 }
@@ -225,7 +241,7 @@ func (x *h2cTransfer) finish(bool) {
 		s.Interrupt()
 		<-x.sent
 		code := http2.ErrCodeCancel
-		if s.Answered() && !x.grpc {
+		if s.Answered() && !x.grpc && !x.refusal {
 			code = http2.ErrCodeInternal // once it has answered, Node.js takes CANCEL for the body's end
 		}
 		s.Close(code)

@@ -179,3 +179,30 @@ func TestUnreadUploadHoldsUpNoOtherH2CRequest(t *testing.T) {
 		}
 	}
 }
+
+// nginx refuses a body until then, if its window is below the default.
+func TestH2CRequestWaitsUntilTheServersSettingsAreAcknowledged(t *testing.T) {
+	first := make(chan http2.FrameType, 1)
+	c := h2cClientOf(t, func(l net.Listener) error {
+		conn, err := l.Accept()
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
+		time.Sleep(50 * time.Millisecond) // in which a hasty client sends its request
+		f := http2.NewFramer(conn, conn)
+		f.WriteSettings()
+		for frame, err := f.ReadFrame(); err == nil; frame, err = f.ReadFrame() {
+			if h := frame.Header(); h.Type == http2.FrameHeaders || h.Flags.Has(http2.FlagSettingsAck) {
+				first <- h.Type
+				break
+			}
+		}
+		return nil
+	})
+	post(t.Context(), c, "/", nil, []byte("seat"), false)
+	if got := <-first; got != http2.FrameSettings {
+		t.Errorf("%v came first", got)
+	}
+}

@@ -147,26 +147,50 @@ type download struct {
 	dog     *runtime.Watchdog
 	finish  func(whole bool) // lets go of the connection and the upload
 
+	// These count once the answer has ended before the request.
+	forServer, forClient time.Duration // see Watchdog.AwaitRest
+	abandoned            func() bool   // whether the server has closed the connection, and not just its sending side; it may be nil
+
 	buffer   exchange.Buffer
 	fields   []abi.Field // of the trailer
 	early    bool        // the answer has ended before the request
 	finished sync.Once
 }
 
-func newDownload(dog *runtime.Watchdog, from io.Reader, trailer func() http.Header, sent <-chan struct{}, finish func(bool)) *download {
-	dog.AwaitReader()
-	return &download{from: from, trailer: trailer, sent: sent, dog: dog, finish: finish}
+// refusalPatience is how long the rest of a request that was answered with an error may stand still. Many servers never read it.
+const refusalPatience = time.Second
+
+func isRefusal(status int) bool { return status >= http.StatusBadRequest }
+
+// begin makes the download ready to be the Body of an answer with that status.
+func (d *download) begin(c client, status int) *download {
+	d.forServer, d.forClient = c.timeout, c.idle
+	if isRefusal(status) {
+		d.forServer, d.forClient = refusalPatience, refusalPatience
+	}
+	d.dog.AwaitReader()
+	return d
+}
+
+// awaitRequest follows an early end. No event tells of the server's close then, so it looks.
+func (d *download) awaitRequest() {
+	for wait := time.Millisecond; d.abandoned == nil || !d.abandoned(); wait = min(4*wait, time.Second) {
+		select {
+		case <-d.sent:
+			return
+		case <-d.dog.Done():
+			return
+		case <-time.After(wait):
+		}
+	}
 }
 
 func (d *download) Next() ([]byte, error) {
-	d.dog.Answered()
 	if d.early {
-		select {
-		case <-d.sent:
-		case <-d.dog.Done():
-		}
+		d.awaitRequest()
 		return nil, d.end(io.EOF)
 	}
+	d.dog.Answered()
 	piece, err := d.buffer.Next(d.from)
 	if err == nil && d.dog.Cause() == nil {
 		d.dog.AwaitReader()
@@ -179,6 +203,7 @@ func (d *download) Next() ([]byte, error) {
 		return nil, d.end(unanswered{err})
 	}
 	if d.early = d.sent != nil && (!poll.Closed(d.sent) || d.dog.Cause() == errHungUp); d.early {
+		d.dog.AwaitRest(d.forServer, d.forClient)
 		return exchange.EarlyEnd()
 	}
 	return nil, d.end(io.EOF)

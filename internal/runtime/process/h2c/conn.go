@@ -44,6 +44,7 @@ type conn struct {
 	nextID         uint32
 	window, widest int  // for sending: what it is, and the most that it has been
 	streamWindow   int  // that a new stream has for sending
+	settled        bool // the server's settings have been acknowledged, before which nginx may refuse a body
 	spent          bool // it takes no further stream
 }
 
@@ -151,6 +152,10 @@ func (c *conn) acknowledge(frame http2.Frame) {
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			c.write(c.framer.WriteSettingsAck)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.settled = true
+			c.changed.Broadcast()
 		}
 	case *http2.PingFrame:
 		if !f.IsAck() {

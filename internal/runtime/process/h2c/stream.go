@@ -54,6 +54,9 @@ func (s *Stream) Failed() <-chan struct{} { return s.failed }
 // WriteHead begins the request, and ends it too if it is the last part. Like the other writes, it reports whether to go on.
 func (s *Stream) WriteHead(fields []hpack.HeaderField, last bool) bool {
 	s.conn.mu.Lock()
+	for !s.conn.settled && s.failure == nil {
+		s.conn.changed.Wait()
+	}
 	open := s.failure == nil
 	s.begun, s.sent = open, open && last
 	s.bodiless = slices.Contains(fields, hpack.HeaderField{Name: ":method", Value: http.MethodHead})

@@ -78,6 +78,11 @@ func (c Conn) Backlog() (bytes int) {
 	return bytes
 }
 
+// Abandoned reports whether the server has closed its end, and not just shut its sending half.
+func (c Conn) Abandoned() bool {
+	return c.cell != nil && c.cell.HasClosed(c.server, netip.AddrPortFrom(Peer, uint16(c.port())))
+}
+
 func (c *Cell) watchClosings() {
 	var fd int
 	err := c.InNetwork(func() (err error) {
