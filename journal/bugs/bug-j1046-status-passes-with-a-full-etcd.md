@@ -1,6 +1,6 @@
 # J1046: `status` exits with 0, and names no trouble, while a full external etcd refuses every change
 
-Open. Found at a219218a by a model testing the operator's tools from outside.
+Found at a219218a by a model testing the operator's tools from outside.
 
 **How it showed.** Start etcd with `--quota-backend-bytes=2000000`, and three nodes with `--etcd`. Deploy twice, and set a secret
 of 16,000 bytes until that fails. `forktree rollback` now fails with "database space exceeded", and `forktree status` exits with
@@ -13,3 +13,7 @@ operator.
 
 **Cause.** `status` only reads from etcd, which a full one still allows, and asks for no alarms. The exit code in
 `internal/cli/status.go` also leaves out nodes that are `Unconfirmed`.
+
+**Fix.** `status` asks an external etcd for its alarms, and fails if it is full.
+
+**Test.** `TestStatusFailsWhileAnExternalEtcdIsFull`.

@@ -1,6 +1,6 @@
 # J1050: three voters with sound disks cannot start again once checkpoint and log together pass 1.25 GiB
 
-Open. Found at a219218a by a model testing the operator's tools from outside.
+Found at a219218a by a model testing the operator's tools from outside.
 
 **How it showed.** On three voters, deploy three servers three times each, with a `sample` body of 255,000 bytes, which is within
 a manifest's limit. Repeat `forktree schedule add NAME 1 --at 2030-03-01T10:00:00Z --id tour` for each until etcd's database has
@@ -18,3 +18,9 @@ etcd fills, commands are refused only for some seconds.
 so its hash fails at every try. But `keepCheckpoint` in `member.go` bounds the log at 500 entries, and not by bytes, and each
 entry may hold a function's whole record, also for a transaction that loses a race. By reading, `--recover-catalog` does not help,
 since `findState` fails on any answering voter's state before it looks at that flag.
+
+**Fix.** The bound allows for eight checkpoints' worth of the largest entries, and an answer beyond it is an error that says so. The
+wait for a state's first byte doubles each time that it was too short, up to 160 s.
+
+**Tests.** `TestAnswerBeyondItsBoundIsNotCutInSilence` and `TestStateThatTakesLongToReadIsWaitedForInTheEnd`. The case was not run
+again at its full size, and a start still takes several times the state's size in memory.

@@ -44,8 +44,8 @@ func (e etcd) memberFlags(data string) []string {
 	return []string{"--data-dir", data, "--initial-advertise-peer-urls", e.peerURL, "--initial-cluster", "default=" + e.peerURL}
 }
 
-func (e etcd) start(data string) (kill func()) {
-	cmd := exec.Command("etcd", append(e.memberFlags(data),
+func (e etcd) start(data string, flags ...string) (kill func()) {
+	cmd := exec.Command("etcd", append(append(flags, e.memberFlags(data)...),
 		"--listen-client-urls", e.url, "--advertise-client-urls", e.url, "--listen-peer-urls", e.peerURL,
 		"--cert-file", e.cert, "--key-file", e.key, "--trusted-ca-file", e.cert, "--client-cert-auth",
 		"--max-txn-ops=1024", "--auto-compaction-retention=5m")...)

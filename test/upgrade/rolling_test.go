@@ -51,7 +51,7 @@ func sell(t *testing.T, gateway string, answers *atomic.Int64) (stop func()) {
 }
 
 func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
-	old := startRelease(t, "c10dbb62")
+	old := startRelease(t, "a219218a")
 	current := old.upgraded()
 	old.setSecret("key", "sesame")
 	old.deployGreeter("greeter", "min: 3", "Hello")

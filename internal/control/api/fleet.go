@@ -83,6 +83,7 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 // Status implements FleetService.
 func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {
 	status := s.takeCensus(ctx)
+	s.noteFullEtcd(ctx, status)
 	status.VoterFaults = s.voterFaults(ctx, status)
 	return status, nil
 }
@@ -114,6 +115,7 @@ func (s *Server) takeCensusOf(ctx context.Context, function string) *apiv1.Statu
 	fleet := newCensus(view, status, now, function)
 	fleet.discreet = callerOf(ctx).Limited()
 	status.Shortfalls, status.Readiness = fleet.shortfalls(), fleet.readiness()
+	s.noteSealedSecrets(fleet)
 	status.Laggards = fleet.laggards()
 	return status
 }

@@ -16,7 +16,7 @@ import (
 const format = 4
 
 // oldestFormat is the least that this version works beside. It reads what any has stored.
-const oldestFormat = 2
+const oldestFormat = 3
 
 // ErrOldMembers refuses a publish that would not reach every node as it is meant.
 var ErrOldMembers = errors.New("nothing was published, because some nodes run an older version of forktree")

@@ -51,7 +51,7 @@ func TestRecordsOfEarlierFormatsOpenAndNeedNoNewerOneWhenRewritten(t *testing.T)
 		must(t, a.putRaw(t, functionKey("f"), storedBy(needs, m)))
 		eventually(t, "the record", func() bool { return a.View().Functions["f"].Snapshot.ID() == m.ID() })
 		must(t, a.SetStored(ctx, "f", m.ID(), []string{"a", "b"}, []string{"a", "c"}))
-		if f := a.View().Functions["f"]; f.Spec.Quota != 7 || f.Minted != 7 || f.Stored[1] != "c" || a.View().neededFormat() != 2 {
+		if f := a.View().Functions["f"]; f.Spec.Quota != 7 || f.Minted != 7 || f.Stored[1] != "c" || a.View().neededFormat() != oldestFormat {
 			t.Errorf("the record is %+v", f)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -22,8 +21,6 @@ import (
 var ErrTooOld = errors.New("a newer version of forktree has deployed a function that this one cannot run; upgrade this node")
 
 const (
-	// selfCheckingFormat is the first that keeps itself out.
-	selfCheckingFormat = 3
 	// evictionSpread, for each member, is the longest that a node waits before it evicts one, so that few of them write.
 	evictionSpread = 2 * time.Millisecond
 	// apiProtocol is one that every release handles while it serves.
@@ -32,10 +29,8 @@ const (
 
 // toEvict lists the other members that may be running although they are too old.
 func (c *Catalog) toEvict() (old []Member) {
-	view := c.View()
-	least := min(view.neededFormat(), selfCheckingFormat)
-	for _, m := range view.Members {
-		if m.Format < least && m.counts() && m.Name != c.self.Name {
+	for _, m := range c.View().Members {
+		if m.Format < oldestFormat && m.counts() && m.Name != c.self.Name {
 			old = append(old, m)
 		}
 	}
@@ -50,7 +45,7 @@ func (c *Catalog) checkRunningMembers(ctx context.Context) error {
 	var probes errgroup.Group
 	probes.SetLimit(copiesAtOnce)
 	for _, m := range c.toEvict() {
-		if m.Format >= oldestFormat || c.transport == nil {
+		if c.transport == nil {
 			continue
 		}
 		probes.Go(func() error {
@@ -59,11 +54,12 @@ func (c *Catalog) checkRunningMembers(ctx context.Context) error {
 				return nil
 			}
 			defer conn.Close()
-			if conn.(*transport.Conn).NamesVersions() { // upgraded since it last registered
+			if upgraded, err := c.transport.Dial(ctx, m.Name, m.PeerAddr, spoolProtocol); err == nil { // since it last registered
+				upgraded.Close()
 				return nil
 			}
-			return fmt.Errorf("node %s runs a version of forktree from before 0.2, which this one cannot work beside; "+
-				"upgrade every node to 0.2 first, or stop all the old ones", m.Name)
+			return fmt.Errorf("node %s runs a version of forktree from before 0.3, which this one cannot work beside; "+
+				"upgrade every node to 0.3 first, or stop all the old ones", m.Name)
 		})
 	}
 	return probes.Wait()
@@ -92,12 +88,12 @@ func (c *Catalog) keepOldNodesOut() {
 
 // keepOut also marks the member's record. The node rewrites that if it starts again, which every node then hears of.
 func (c *Catalog) keepOut(node string) error {
-	key, needed := memberKey(node), min(c.View().neededFormat(), selfCheckingFormat)
+	key := memberKey(node)
 	var evicted *Member
 	err := c.updateFleet(c.lifetime, []string{key}, func(r *reading) ([]clientv3.Op, error) {
 		evicted = nil
 		m, err := decodeJSON[Member](r.get(key))
-		if err != nil || m.Format >= needed || !m.counts() {
+		if err != nil || m.Format >= oldestFormat || !m.counts() {
 			return nil, nil
 		}
 		m.TooOld, evicted = true, &m
@@ -105,7 +101,7 @@ func (c *Catalog) keepOut(node string) error {
 	})
 	if err == nil && evicted != nil {
 		c.log.Warn("keeping out a node whose version of forktree is too old for this cluster; upgrade it, or `forktree node remove` it",
-			"member", node, "its_format", evicted.Format, "needed_format", needed)
+			"member", node, "its_format", evicted.Format, "needed_format", c.View().neededFormat())
 	}
 	return err
 }

@@ -26,17 +26,17 @@ func (c client) hasEvicted(t *testing.T, node string) bool {
 	return c.getRaw(t, holderKey(node)) == `"nobody"`
 }
 
-func TestNodeFromBeforeFormat2IsKeptOutAtEachStart(t *testing.T) {
+func TestNodeFromBeforeFormat3IsKeptOutAtEachStart(t *testing.T) {
 	t.Parallel()
 	a := newCluster(t, 1, 0).start().join("a")
-	a.registerAs(t, Member{Name: "admitted", Format: 2})
+	a.registerAs(t, Member{Name: "admitted", Format: 3})
 	must(t, a.putRaw(t, parcelKey("old", "f", "id"), "3"))
-	for _, format := range []int{0, 0, 1} {
+	for _, format := range []int{0, 0, 1, 2} {
 		a.registerAs(t, Member{Name: "old", Format: format})
 		eventually(t, "the old node's end", func() bool { return a.hasEvicted(t, "old") })
 	}
 	if a.hasEvicted(t, "admitted") {
-		t.Error("a node of format 2 was kept out")
+		t.Error("a node of format 3 was kept out")
 	}
 	if holdings, err := a.Holdings(patient(t)); err != nil || holdings["old"].Rights["f"] != 3 {
 		t.Errorf("the node may be cut off, and yet the rights are %v (%v)", holdings, err)

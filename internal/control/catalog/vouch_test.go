@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // loneVoterWithOldFolder returns a copy of the voter's whole folder, which has one release, and the only other member.
@@ -86,6 +87,22 @@ func TestOperatorsWordLetsALoneVoterGoOn(t *testing.T) {
 				t.Fatalf("the snapshot is %s, want %s", got, want)
 			}
 		})
+	}
+}
+
+func TestLoneVoterOnAnOldDiskWaitsForTheOneMemberThatKnowsBetter(t *testing.T) {
+	t.Parallel()
+	c, bug := newCluster(t, 1, 0, "witness").start(), testenv.KnownBug(t, "K73")
+	witness := c.resident("witness").mustStart()
+	c.join("other").stop()
+	old := c.voters[0].saveDisk()
+	witness.publish(t, 1)
+	witness.stop()
+	c.restartOn(old)
+	config := nodeConfig{Name: "other", Addr: "127.0.0.1:0", Token: c.token, Join: []string{c.voters[0].config.Addr}}
+	if catalog, peers, err := config.open(within(t, 10*time.Second), slog.New(slog.DiscardHandler)); err == nil {
+		bug.Errorf("the old catalog is in use, with %d functions", len(catalog.View().Functions))
+		client{catalog, peers}.stop()
 	}
 }
 

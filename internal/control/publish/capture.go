@@ -88,13 +88,21 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 	if err != nil {
 		return captured{}, err
 	}
-	defer warm.Close()
 	p.config.Step(StepWarmed)
 
 	step := "storing the snapshot on " + p.config.Name
 	progress.Step(step)
 	former := formerOf(p.config.Catalog.View().Functions[fn.Name], rollout)
-	saved, err := p.config.Depot.SaveAfter(ctx, former, contents, func(done, total int64) { progress.Count(step, done, total) })
+	var saved depot.Saved
+	err = p.unlessDiskHangs(ctx, func(ctx context.Context) (err error) {
+		defer warm.Close()
+		saved, err = p.config.Depot.SaveAfter(ctx, former, contents, func(done, total int64) {
+			if ctx.Err() == nil {
+				progress.Count(step, done, total)
+			}
+		})
+		return err
+	})
 	if err != nil {
 		return captured{}, fmt.Errorf("%s: %w", step, err)
 	}

@@ -31,14 +31,14 @@ func (p *Publisher) collect(ctx context.Context) error {
 // removeFenced raises the fence, and removes the candidates that pick chooses once
 // it knows which snapshots were in use there.
 func (p *Publisher) removeFenced(ctx context.Context, candidates []snapshot.ID, pick func(inUse map[snapshot.ID]bool) []snapshot.ID) error {
-	if len(candidates) == 0 {
+	if len(candidates) == 0 || p.keptForBackup(candidates) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()
 	return p.shelf.remove(ctx, candidates, func() ([]snapshot.ID, error) {
 		functions, err := p.config.Catalog.FenceCopies(ctx)
-		if err != nil {
+		if err != nil || p.keptForBackup(candidates) { // one that begins later saves a catalog from after the fence
 			return nil, err
 		}
 		return pick(referred(slices.Values(functions))), nil

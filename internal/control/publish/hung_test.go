@@ -2,14 +2,19 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // hungDisks has some nodes answer probes, and store nothing until they wake.
@@ -105,3 +110,35 @@ func TestNodeWhoseDiskHangsHoldsUpNoRefresh(t *testing.T) {
 		t.Errorf("listed on %v, %v; want %v", published.Stored, err, want)
 	}
 }
+
+func TestDeployFailsOnceEveryOtherDiskHasLongHung(t *testing.T) {
+	f := newPatientFleet(t, "a1", "a2", "b1")
+	m := f["a1"]
+	m.config.Peers, m.timing.hung = hungDisks{f, map[string]<-chan struct{}{"a2": nil, "b1": nil}}, 300*time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := m.storeTwice(ctx, m.save(t), nil); !errors.Is(err, errDiskHangs) {
+		t.Errorf("storing ended with %v", err)
+	}
+}
+
+func TestDeployFailsOnceItsOwnDiskHasLongHung(t *testing.T) {
+	m := newPatientFleet(t, "a1", "b1")["a1"]
+	thaw, closed := make(chan struct{}), make(chan struct{})
+	hung, err := depot.Open(depot.Config{Node: "a1", Dir: t.TempDir(), Log: m.config.Log, Hooks: depot.Hooks{AtStep: func(string) { <-thaw }}})
+	must(t, err)
+	defer hung.Close()
+	m.config.Depot, m.probeDisk, m.timing.hung = hung, func() { <-thaw }, 500*time.Millisecond
+	_, err = m.capture(t.Context(), manifest.NewCloned("shop"), catalog.Rollout{}, nil, func(runtime.Progress) (snapshot.Contents, io.Closer, error) {
+		return snapshot.Contents{Runtime: manifest.RuntimeWasm, State: []byte("state")}, closesChannel(closed), nil
+	})
+	if !errors.Is(err, errDiskHangs) || poll.Closed(closed) {
+		t.Errorf("the capture ended with %v, and must leave open what is still being written", err)
+	}
+	close(thaw)
+	<-closed
+}
+
+type closesChannel chan struct{}
+
+func (c closesChannel) Close() error { close(c); return nil }

@@ -77,6 +77,7 @@ type timing struct {
 	unreachable time.Duration // before a silent node's copy is made elsewhere
 	lacking     time.Duration // the same for a node that answers, but has not rebuilt its copy
 	idle        time.Duration // before a node that takes no more of a copy has the next one asked beside it
+	hung        time.Duration // before a disk that takes no more of a copy is given up
 	verify      time.Duration // between readings of a whole copy, on average
 	grace       time.Duration // before a copy that nothing refers to is collected
 	catalog     time.Duration // the wait for a quorum
@@ -88,6 +89,7 @@ var defaultTiming = timing{
 	unreachable: 10 * time.Second,
 	lacking:     30 * time.Second,
 	idle:        15 * time.Second,
+	hung:        2 * time.Minute,
 	verify:      6 * time.Hour,
 	grace:       10 * time.Minute,
 	catalog:     15 * time.Second,
@@ -99,6 +101,8 @@ type Publisher struct {
 	timing  timing
 	shelf   *shelf
 	warmUps admission
+	// probeDisk is syncScratch, but in tests.
+	probeDisk func()
 	// inventories are those of the nodes that store what this one helps to keep.
 	inventories inventories
 	own         ownInventory
@@ -124,6 +128,7 @@ func New(config Config) *Publisher {
 	p.warmUps.available, p.failures.last = reserve.Available, map[string]string{}
 	p.inventories.ask, p.inventories.nodes = p.askInventory, map[string]*inventoryState{}
 	p.inventories.shrank = make(chan struct{}, 1)
+	p.probeDisk = p.syncScratch
 	for lane := range p.moving {
 		p.moving[lane] = make(chan struct{}, 1)
 	}

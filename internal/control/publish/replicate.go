@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -80,20 +81,20 @@ func (p *Publisher) storeTwice(ctx context.Context, m snapshot.Manifest, ahead p
 
 // storeOnOne has one of the nodes store a copy of this node's, and names it. It asks each
 // once the one before has failed, or has stopped taking bytes. That one's disk may hang
-// or only be slow, so it is not given up, and the first to finish counts.
+// or only be slow, so it is given up only once all have long been idle, and the first to finish counts.
 func (p *Publisher) storeOnOne(ctx context.Context, m snapshot.Manifest, nodes []string, ahead prelude) (string, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes, open := make(chan outcome, len(nodes)), 0
+	outcomes, open := make(chan outcome, len(nodes)), map[string]bool{}
 	var failures []error
 	for node, err := range p.probeInTurn(ctx, nodes, m.ID()) {
 		if err != nil {
 			failures = append(failures, fmt.Errorf("  %s: %w", node, err))
 			continue
 		}
-		open++
+		open[node] = true
 		asking.Go(func() {
 			o := outcome{node: node}
 			defer func() { outcomes <- o }()
@@ -103,19 +104,27 @@ func (p *Publisher) storeOnOne(ctx context.Context, m snapshot.Manifest, nodes [
 			}
 			o.err = p.storeOn(ctx, node, m)
 		})
-		for o := range p.whileTaking(node, outcomes) {
-			if open--; o.err == nil || ctx.Err() != nil {
+		for o := range p.whileTaking(p.timing.idle, outcomes, node) {
+			if delete(open, o.node); o.err == nil || ctx.Err() != nil {
 				return o.node, o.err
 			}
-			failures = append(failures, fmt.Errorf("  %s: %w", o.node, o.err))
+			if failures = append(failures, fmt.Errorf("  %s: %w", o.node, o.err)); o.node == node {
+				break
+			}
 		}
 	}
-	for range open {
-		o := <-outcomes
-		if o.err == nil {
-			return o.node, nil
+	if len(open) > 0 {
+		for o := range p.whileTaking(p.timing.hung, outcomes, slices.Collect(maps.Keys(open))...) {
+			if delete(open, o.node); o.err == nil {
+				return o.node, nil
+			}
+			if failures = append(failures, fmt.Errorf("  %s: %w", o.node, o.err)); len(open) == 0 {
+				break
+			}
 		}
-		failures = append(failures, fmt.Errorf("  %s: %w", o.node, o.err))
+	}
+	for node := range open {
+		failures = append(failures, fmt.Errorf("  %s: %w", node, errDiskHangs))
 	}
 	if ctx.Err() != nil {
 		return "", context.Cause(ctx)
@@ -150,21 +159,21 @@ func (p *Publisher) probeInTurn(ctx context.Context, nodes []string, id snapshot
 	}
 }
 
-// whileTaking yields outcomes until it has yielded the node's, or the node has stopped taking
-// bytes from this one. It counts ticks, so that this node's own freeze counts as one.
-func (p *Publisher) whileTaking(node string, outcomes <-chan outcome) iter.Seq[outcome] {
+// whileTaking yields outcomes until the nodes have taken no bytes from this one
+// for so long. It counts ticks, so that this node's own freeze counts as one.
+func (p *Publisher) whileTaking(patience time.Duration, outcomes <-chan outcome, nodes ...string) iter.Seq[outcome] {
 	return func(yield func(outcome) bool) {
 		ticks := time.NewTicker(p.timing.tick)
 		defer ticks.Stop()
-		for idle, before := time.Duration(0), p.sentTo(node); idle < p.timing.idle; {
+		for idle, before := time.Duration(0), p.sentTo(nodes); idle < patience; {
 			select {
 			case o := <-outcomes:
-				if !yield(o) || o.node == node {
+				if !yield(o) {
 					return
 				}
 			case <-ticks.C:
 				idle += p.timing.tick
-				if sent := p.sentTo(node); sent != before {
+				if sent := p.sentTo(nodes); sent != before {
 					idle, before = 0, sent
 				}
 			}
@@ -173,9 +182,11 @@ func (p *Publisher) whileTaking(node string, outcomes <-chan outcome) iter.Seq[o
 }
 
 // sentTo counts all snapshots, since a copy may be made from a patch, or from an image that is on its way.
-func (p *Publisher) sentTo(node string) (bytes int64) {
+func (p *Publisher) sentTo(nodes []string) (bytes int64) {
 	for _, byNode := range p.config.Depot.Stats().BytesSent {
-		bytes += byNode[node]
+		for _, node := range nodes {
+			bytes += byNode[node]
+		}
 	}
 	return bytes
 }

@@ -70,6 +70,3 @@ func explainRefusal(err error) error {
 
 // Protocol returns the name that the two nodes agreed on, with its version.
 func (c *Conn) Protocol() string { return withVersion(c.negotiated) }
-
-// NamesVersions is false if the other node is of a release that leaves them out.
-func (c *Conn) NamesVersions() bool { return c.negotiated == withVersion(c.negotiated) }

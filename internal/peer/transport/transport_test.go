@@ -204,7 +204,7 @@ func TestVersionIsPartOfAProtocolsName(t *testing.T) {
 	a, b := start(t, "a", nil), start(t, "b", nil)
 	b.Handle("one/1", func(conn net.Conn, _ string) { conn.Close() })
 	conn, err := a.Dial(t.Context(), "b", b.Addr(), "one/1")
-	if err != nil || !conn.(*Conn).NamesVersions() {
+	if err != nil || conn.(*Conn).negotiated != "one/1" {
 		t.Fatalf("the dial ended with %v", err)
 	}
 	if _, err := a.Dial(t.Context(), "b", b.Addr(), "one/2"); !errors.Is(err, ErrNoProtocol) {
@@ -222,7 +222,7 @@ func TestNameWithoutAVersionMeansTheFirst(t *testing.T) {
 	old.mu.Lock()
 	old.serverTLS.NextProtos = []string{"one"}
 	old.mu.Unlock()
-	if conn, err := node.Dial(t.Context(), "old", old.Addr(), "one/1"); err != nil || conn.(*Conn).NamesVersions() {
+	if conn, err := node.Dial(t.Context(), "old", old.Addr(), "one/1"); err != nil || conn.(*Conn).negotiated != "one" {
 		t.Errorf("the dial to the old node ended with %v", err)
 	}
 

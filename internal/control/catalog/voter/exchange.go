@@ -1,12 +1,14 @@
 package voter
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +26,10 @@ const (
 
 // silence is how long either side waits for the other's next bytes.
 const silence = 5 * time.Second
+
+// maxReadDoublings bounds the wait for a state's first byte, which follows the reading of all of it.
+// That wait begins as silence, and doubles each time that it was too short.
+const maxReadDoublings = 5
 
 type voterStatus struct {
 	name               string
@@ -45,7 +51,10 @@ func (v *Voter) serveRecovery(conn net.Conn) {
 	case askCommitted:
 		if source, err := v.dialChild(v.lifetime, committedSocket); err == nil {
 			defer source.Close()
-			io.Copy(patient, patientConn{source})
+			source.SetReadDeadline(time.Now().Add(silence << maxReadDoublings))
+			if _, err := io.CopyN(patient, source, 1); err == nil {
+				io.Copy(patient, patientConn{source})
+			}
 		}
 	case askDisk:
 		if s, err := v.readDisk(); err == nil {
@@ -65,9 +74,19 @@ func (v *Voter) ask(name string, question byte, limit int64) ([]byte, error) {
 	if _, err := patient.Write([]byte{question}); err != nil {
 		return nil, err
 	}
-	answer, err := io.ReadAll(io.LimitReader(patient, limit))
-	if err == nil && len(answer) == 0 {
-		err = errors.New("it is not ready to answer")
+	wait, first := silence, make([]byte, 1)
+	if question != askStatus {
+		wait <<= min(v.slowReads, maxReadDoublings)
+	}
+	conn.SetReadDeadline(time.Now().Add(wait))
+	if _, err := io.ReadFull(conn, first); errors.Is(err, io.EOF) {
+		return nil, errors.New("it is not ready to answer")
+	} else if err != nil {
+		return nil, err
+	}
+	answer, err := io.ReadAll(io.MultiReader(bytes.NewReader(first), io.LimitReader(patient, limit)))
+	if int64(len(answer)) > limit {
+		return nil, fmt.Errorf("its answer has over %d bytes", limit)
 	}
 	return answer, err
 }
@@ -109,6 +128,8 @@ func (v *Voter) fetch(name string, question byte) (s *state, err error) {
 	sealed, err := v.ask(name, question, maxStateBytes)
 	if err == nil {
 		s, err = unseal(sealed)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		v.slowReads++
 	}
 	if err != nil {
 		return nil, fmt.Errorf("get the state of voter %s: %w", name, err)

@@ -20,7 +20,10 @@ func salvage(data string) (*state, error) {
 	err = viewDatabase(db, func(tx *bbolt.Tx) error {
 		s.readPosition(tx)
 		s.Voters = tx.Bucket(schema.Members.Name()).Stats().KeyN
-		return tx.Bucket(schema.Key.Name()).ForEach(func(_, stored []byte) error { return checkStored(stored) })
+		return tx.Bucket(schema.Key.Name()).ForEach(func(_, stored []byte) error {
+			_, err := checkStored(stored)
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err

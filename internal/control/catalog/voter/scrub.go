@@ -18,7 +18,7 @@ import (
 // etcd's database has no checksums, but it never changes a record: each write adds
 // one under a new revision. So the member checks each new record against its writer's
 // checksum, notes one of its own over the whole record, and compares from then on.
-// If one differs the member ends, and recovers as after any crash.
+// If one differs or is gone, the member ends, and recovers as after any crash.
 
 const (
 	// A member rests between scrubs for one interval, and one more for each step of its database's size.
@@ -30,12 +30,16 @@ const (
 // checksums describes the records that the last scrub found.
 type checksums struct {
 	of     map[mvcc.BucketKey]noted
-	sound  map[stamp]bool // the same, for a record that has left the database and lost its key
+	sound  map[stamp]bool            // the same, for a record that has left the database and lost its key
+	live   map[string]mvcc.BucketKey // by key, the newest record unless that is a deletion
 	newest mvcc.Revision
 	round  uint32
 }
 
-type noted struct{ crc, round uint32 }
+type noted struct {
+	crc, round uint32
+	key        string
+}
 
 type stamp struct {
 	revision int64
@@ -43,10 +47,11 @@ type stamp struct {
 }
 
 // compare checks the records that each lists, notes the new ones and forgets those
-// that were compacted. current returns the store's revision.
-func (c *checksums) compare(each func(visit func(key, value []byte) error) error, current func() int64) error {
+// that were compacted. current returns the store's revision, and compacted the one up to which it may have been.
+func (c *checksums) compare(each func(visit func(key, value []byte) error) error, current, compacted func() int64) error {
 	if c.of == nil {
 		c.of, c.sound = map[mvcc.BucketKey]noted{}, map[stamp]bool{}
+		c.live = map[string]mvcc.BucketKey{}
 	}
 	c.round++
 	before := c.newest
@@ -56,13 +61,17 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 		if known && old.crc != crc || !known && !at.GreaterThan(before) {
 			return fmt.Errorf("the record of revision %d has changed", at.Main)
 		}
-		c.of[at] = noted{crc, c.round}
 		if !known {
-			if err := checkStored(value); err != nil {
+			record, err := checkStored(value)
+			if err != nil {
 				return err
 			}
-			c.sound[stamp{at.Main, crc}] = true
+			old.key, c.sound[stamp{at.Main, crc}] = string(record.Key), true
+			if c.live[old.key] = at; mvcc.IsTombstone(key) {
+				delete(c.live, old.key)
+			}
 		}
+		c.of[at] = noted{crc, c.round, old.key}
 		if at.GreaterThan(c.newest) {
 			c.newest = at.Revision
 		}
@@ -76,6 +85,13 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 	}
 	for at, sum := range c.of {
 		if sum.round != c.round {
+			// Compaction spares a key's newest record, unless it has also taken a deletion that no scrub saw.
+			if c.live[sum.key] == at {
+				if compacted() <= before.Main {
+					return fmt.Errorf("record %q has vanished", sum.key)
+				}
+				delete(c.live, sum.key)
+			}
 			delete(c.of, at)
 			delete(c.sound, stamp{at.Main, sum.crc})
 		}
@@ -84,12 +100,12 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 }
 
 // checkStored checks a record, as the database encodes it, against its writer's checksum.
-func checkStored(stored []byte) error {
+func checkStored(stored []byte) (*mvccpb.KeyValue, error) {
 	var record mvccpb.KeyValue
 	if err := proto.Unmarshal(stored, &record); err != nil {
-		return err
+		return nil, err
 	}
-	return checksum.Check(&record)
+	return &record, checksum.Check(&record)
 }
 
 // A scrubber holds the checksums of a member's database.
@@ -117,7 +133,7 @@ func (m *member) scrub() error {
 		defer tx.RUnlock()
 		return tx.UnsafeForEach(schema.Key, visit)
 	}
-	if err := s.sums.compare(each, m.server.KV().Rev); err != nil {
+	if err := s.sums.compare(each, m.server.KV().Rev, m.server.KV().FirstRev); err != nil {
 		s.damage = fmt.Errorf("the database in %s is damaged, so check this disk: %w", m.Data, err)
 	}
 	return s.damage

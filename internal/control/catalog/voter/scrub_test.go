@@ -1,13 +1,19 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestScrubTakesNoHonestChangeForRot(t *testing.T) {
@@ -35,5 +41,26 @@ func TestScrubTakesNoHonestChangeForRot(t *testing.T) {
 	writers.Wait()
 	if l.child.Load() != first {
 		t.Error("the member ended")
+	}
+}
+
+func TestScrubNoticesARecordThatVanishes(t *testing.T) {
+	t.Parallel()
+	var sums checksums
+	stored := map[int64]string{2: "kept", 3: "rewritten", 4: "rewritten"}
+	each := func(visit func(key, value []byte) error) error {
+		for _, revision := range slices.Sorted(maps.Keys(stored)) {
+			record, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(stored[revision]), ModRevision: revision})
+			must(t, errors.Join(err, visit(mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()), record)))
+		}
+		return nil
+	}
+	newest := func() int64 { return 4 }
+	must(t, sums.compare(each, newest, newest))
+	delete(stored, 3) // as compaction does
+	must(t, sums.compare(each, newest, newest))
+	delete(stored, 2)
+	if sums.compare(each, newest, newest) == nil {
+		t.Fatal("the scrub took the loss of a key's only record for compaction")
 	}
 }

@@ -8,10 +8,11 @@ import (
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/server/v3/embed"
 )
 
-// maxStateBytes is etcd's limit on its database, with room for the log.
-const maxStateBytes = quotaBytes + 256<<20
+// maxStateBytes is etcd's limit on its database, with room for a log of the largest entries, several checkpoints long.
+const maxStateBytes = quotaBytes + 8*checkpointEntries*embed.DefaultMaxRequestBytes
 
 // A state is all that a member is started from: a database, and the log that
 // follows it. The zero value is an empty disk.

@@ -66,6 +66,7 @@ type Voter struct {
 	folder *folder
 
 	electingSince time.Time // when recovery first saw both others run without a leader
+	slowReads     int       // how often recovery has waited in vain for a state
 
 	lifetime context.Context
 	end      context.CancelFunc
