@@ -84,3 +84,14 @@ Each bug's script passed with its trigger left out.
 - Once, with `min: 0` and `idle: 5m`, no instance was ready some seconds after a drain and a resume. A second try kept it.
 - Once, SIGTERM to a voter of a healthy cluster logged that both other voters did not answer.
 - Not tried: a drain while an image needs over 10 s to arrive, and `/readyz` on a node that runs a caller but reaches no callee.
+
+## Seed 136001, at 0632ee54
+
+Faults lasted 90 s. Other test clusters swamped the six cores for part of the time, so `shop-long-drains` says nothing of speed.
+
+| Scenario | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|
+| `faults` | 54,798 | 28 | 117 | Held |
+| `shop` | 15,635 | 26 | 128 | Held |
+| `shop-long-drains` | 18,190 | 11 | 131 | Held |
+| `churn`, `shop-cut-drains`, `drains` | | | | None: the check was stopped to free the cores, after 195, 32 and 0 s of them |
