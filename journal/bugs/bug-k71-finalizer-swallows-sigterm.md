@@ -8,16 +8,17 @@ handler raises and goes on, even after `sys.exit`.
 
 **Fix.** The Python agent sets `sys.unraisablehook`. If the ignored exception came out of a handler of SIGTERM, the agent raises it again in the
 frame that the finalizer interrupted, at its next instruction, through a trace function. The handler runs once, and `finally` and `atexit`
-run as usual. What a finalizer itself raises is still ignored. Replicas get this part of the agent through `PYTHONPATH`.
-A script may rely on that variable being unset. So if the deploy's replica ends at once it is tried without, and the snapshot records which worked.
+run as usual. What a finalizer itself raises is still ignored. Replicas get this part of the agent through `PYTHONPATH`,
+if their command is Python itself, gunicorn, uvicorn, flask or waitress-serve. Giving it to every replica [broke start scripts](bug-j1363-agent-hid-a-default-pythonpath.md).
 
 **Rejected, without building it.** A second SIGTERM when the server prints "Exception ignored" needs no agent. But it runs the handler
 twice, cannot tell which process printed, and misses a server that redirects its errors.
 
 **Tests.** `TestSIGTERMWithinAFinalizerEndsAPythonServer` holds the main thread in a finalizer, and all six of its cases failed before.
-`TestPythonStillIgnoresWhatAFinalizerItselfRaises` and `TestReplicaWhoseScriptNeedsAnUnsetPYTHONPATHStarts` guard the edges. Only Python 3.11 was run.
+`TestPythonStillIgnoresWhatAFinalizerItselfRaises` guards the other side. Only Python 3.11 was run.
 
 **Cost.** Each Python process of a replica reads one more small file at its start.
 
 **What is left.** Only the first fix protects a process without the agent: Python before 3.8, `python -I`, `-E` or `-S`, a program that sets
-its own hook, a replica whose script overwrites `PYTHONPATH`, the replicas of a function with `clone:`, and snapshots from before this change.
+its own hook, a replica with any other command, such as a script, and clones of a snapshot from before this change.
+`TestSIGTERMWithinAFinalizerEndsAPythonServerThatTakesNoAgent` is the expected failure.

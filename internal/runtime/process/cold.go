@@ -116,7 +116,6 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		load := workload{calls: len(fn.ReachableHosts()) > 0}
 		err = load.measureConcurrency(in)
 		p.Concurrency, p.Echoes = load.concurrency, t.echoes && in.kept.serverEchoes()
-		p.PythonPath = t.pythonPath
 	}
 	if err == nil || errors.Is(err, errManyZombies) { // which only cuts that measure short
 		p.Replica, err = in.startCost(ctx, l)
@@ -135,18 +134,17 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 const refusalTime = 5 * time.Second
 
 // launchTrialReplica does without the agents if the server ends at once with them, as
-// Node.js does under its permission model, a JVM that lacks the module java.instrument,
-// and a script that sets PYTHONPATH only where it is unset.
+// Node.js does under its permission model, and a JVM that lacks the module java.instrument.
 func (r *processRuntime) launchTrialReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate) (*instance, launched, error) {
-	t.echoes, t.pythonPath = fn.Env[reseed.EchoSwitch] != "off", true
+	t.echoes = fn.Env[reseed.EchoSwitch] != "off"
 	for {
 		reads.From(ctx).Begin()
 		in := r.newInstance("warm-up", fn)
 		l, err := in.launchReplica(ctx, t, jail.Files{})
-		if !l.endedAtOnce || !t.echoes && !t.pythonPath {
+		if !l.endedAtOnce || !t.echoes {
 			return in, l, err
 		}
-		t.echoes, t.pythonPath = false, false
+		t.echoes = false
 	}
 }
 
@@ -251,12 +249,12 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	env := environment(in.fn, t.container, given, hostname)
 	env[warmupVariable] = warden.ReplicaWarmup
 	prepend(env, "RUBYOPT", reseed.RubyPeer(reseed.EchoDir), " ")
-	if t.pythonPath {
-		prepend(env, "PYTHONPATH", reseed.PythonExits, ":")
-	}
 	if t.echoes {
 		prepend(env, "NODE_OPTIONS", reseed.NodeEcho, " ")
 		prepend(env, "JAVA_TOOL_OPTIONS", reseed.JavaEcho, " ")
+	}
+	if reseed.StartsPython(serverOrder(in.fn, t.container, nil).Argv) {
+		prepend(env, "PYTHONPATH", reseed.PythonExits, ":")
 	}
 	order := serverOrder(in.fn, t.container, env)
 	order.Mark, order.ReadOnly = files.Mark != nil, t.container.lastingVolumes(in.fn)
@@ -309,11 +307,10 @@ func (in *instance) passHooks(ctx context.Context, t *replicaTemplate) error {
 
 // A replicaTemplate is a function's files as they were deployed, for all of a node's replicas.
 type replicaTemplate struct {
-	jail       *jail.Jail
-	container  *container // nil unless the function has an image
-	secrets    *secretFiles
-	echoes     bool // see platform
-	pythonPath bool // likewise
+	jail      *jail.Jail
+	container *container // nil unless the function has an image
+	secrets   *secretFiles
+	echoes    bool // see platform
 }
 
 // replicaTemplate returns the image's, which lasts as long as the image does.
@@ -328,7 +325,7 @@ func (r *processRuntime) replicaTemplate(img *image.Image, fn manifest.Function,
 		if err != nil {
 			return nil, fmt.Errorf("unpacking the snapshot's files: %w", err)
 		}
-		t.echoes, t.pythonPath = p.Echoes && fn.Env[reseed.EchoSwitch] != "off", p.PythonPath
+		t.echoes = p.Echoes && fn.Env[reseed.EchoSwitch] != "off"
 		r.spawn(func() {
 			r.followSecrets(t.secrets, img.Lost())
 			forget()

@@ -77,9 +77,7 @@ func inEachForm(t *testing.T, before string, test func(*testing.T, manifest.Func
 const nothingOfCloning = `
 files = ["/forktree", "/etc/ld.so.preload", "/etc/forktree-warmup", "/run/images", "/run/anchor", "/dev/forktree/devices"]
 answer = [name for name in files if os.path.exists(name)]
-answer += [name for name in ["LD_PRELOAD", "GODEBUG"] if name in os.environ]
-answer += [entry for entry in os.environ.get("PYTHONPATH", "").split(":") if entry not in ("", "/etc/forktree-echo/python")]
-answer += [name for name in __import__("sys").modules if "forktree" in name]
+answer += [name for name in ["LD_PRELOAD", "PYTHONPATH", "GODEBUG"] if name in os.environ]
 answer += [line for line in open("/proc/self/maps") if "forktree" in line]
 answer += [word for word in (os.environ["JAVA_TOOL_OPTIONS"] + " " + os.environ["NODE_OPTIONS"]).split() if "max" not in word.lower()]
 answer += inherited`

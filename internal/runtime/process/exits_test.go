@@ -75,12 +75,26 @@ class Cart:
 	expect(t, s.replica(s.whole()), `Cart(); answer = "went on"`, "went on")
 }
 
-func TestReplicaWhoseScriptNeedsAnUnsetPYTHONPATHStarts(t *testing.T) {
+func TestReplicaSeesThePYTHONPATHThatItWasGiven(t *testing.T) {
 	t.Parallel()
-	fn, artifact := unrulyFolder(t, `import sys; assert "/app/lib" in sys.path`)
-	fn.Command = []string{"sh", "-c", "PYTHONPATH=${PYTHONPATH:-/app/lib} exec /usr/bin/python3 server.py"}
-	s := packaged(t, fn, artifact)
-	expect(t, s.replica(s.whole()), `answer = os.environ["PYTHONPATH"]`, "/app/lib")
+	for name, c := range map[string]struct{ given, script, want string }{
+		"none":               {want: "None"},
+		"the manifest's":     {given: "/app/a:/app/b", want: "/app/a:/app/b"},
+		"a script's default": {script: "PYTHONPATH=${PYTHONPATH:-/app/lib} exec /usr/bin/python3 server.py", want: "/app/lib"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fn, artifact := unrulyFolder(t, "pass")
+			if c.given != "" {
+				fn.Env["PYTHONPATH"] = c.given
+			}
+			if c.script != "" {
+				fn.Command = []string{"sh", "-c", c.script}
+			}
+			s := packaged(t, fn, artifact)
+			expect(t, s.replica(s.whole()), `answer = os.environ.get("PYTHONPATH")`, c.want)
+		})
+	}
 }
 
 func TestSIGTERMWithinAFinalizerEndsAPythonServerThatTakesNoAgent(t *testing.T) {

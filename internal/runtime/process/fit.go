@@ -44,8 +44,6 @@ type platform struct {
 
 	// Echoes says that the server returned a request's id, so its replicas get the agents for that.
 	Echoes bool `json:",omitempty"`
-	// PythonPath says that the deploy's replica ran with reseed.PythonExits, so the others get that too.
-	PythonPath bool `json:",omitempty"`
 
 	// The rest is for clones.
 	CRIU   criu.Version      `json:",omitzero"` // the version that took the checkpoint

@@ -1,9 +1,18 @@
 package reseed
 
-import "os"
+import (
+	"os"
+	"regexp"
+)
 
 // PythonExits is the entry of PYTHONPATH that keeps a replica from missing a SIGTERM that comes within a finalizer.
 const PythonExits = "/" + EchoDir + "/python"
+
+var pythonProgram = regexp.MustCompile(`(^|/)(python[0-9.]*|gunicorn|uvicorn|flask|waitress-serve)$`)
+
+// StartsPython reports whether a command may be given PythonExits, which the agent takes out of the environment again.
+// Any other would see it first, and a script may set PYTHONPATH only where that is unset.
+func StartsPython(argv []string) bool { return len(argv) > 0 && pythonProgram.MatchString(argv[0]) }
 
 // InstallExits puts that agent in a replica's root folder.
 func InstallExits(root *os.Root) error {

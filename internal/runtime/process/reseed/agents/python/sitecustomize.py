@@ -48,6 +48,15 @@ def _keep_exits():
     sys.unraisablehook = hook
 
 
+def _leave_the_environment():
+    """Gives a replica, and whatever it starts, the PYTHONPATH that it was deployed with."""
+    first, _, rest = os.environ.get("PYTHONPATH", "").partition(":")
+    if first == _here and rest:
+        os.environ["PYTHONPATH"] = rest
+    elif first == _here:
+        del os.environ["PYTHONPATH"]
+
+
 _here = os.path.dirname(__file__)
 try:
     if hasattr(sys, "unraisablehook"):  # since 3.8
@@ -56,6 +65,8 @@ try:
         import forktree_generators
 
         forktree_generators.watch_generators()
+    else:
+        _leave_the_environment()
 finally:
     sys.path[:] = [folder for folder in sys.path if folder != _here]
     # This file has hidden any other of its name.
