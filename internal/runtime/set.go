@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // A Set is several runtimes as one. It chooses by the name that a manifest or
@@ -43,7 +44,19 @@ func (s Set) Start(ctx context.Context, spec CloneSpec) (Instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.Start(ctx, spec)
+	if !spec.Function.Cloned() {
+		return r.Start(ctx, spec)
+	}
+	// The replica stands in for a clone, which would have had its data.
+	ctx, record := reads.WithRecord(ctx)
+	defer record.Seal()
+	replica, err := r.Start(ctx, spec)
+	if lacks := record.Lacks(spec.Function); err == nil && lacks != "" {
+		replica.Stop()
+		<-replica.Gone()
+		return nil, errors.New(lacks)
+	}
+	return replica, err
 }
 
 func (s Set) Artifact(ctx context.Context, img *image.Image) (Artifact, error) {

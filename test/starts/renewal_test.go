@@ -93,6 +93,16 @@ func TestRenewalThatIsAnsweredWithAnErrorTakesNoDataFromRunningClones(t *testing
 	})
 }
 
+func TestNoReplicaWithoutDataJoinsTheClonesOfAnExpiredSnapshot(t *testing.T) {
+	inBothRuntimes(t, func(s *shop) {
+		s.write(s.cloned("6s"))
+		s.run("deploy", s.dir)
+		s.status.Store(http.StatusServiceUnavailable)
+		clustertest.Eventually(s, func() error { return s.failsWith([]string{"status"}, "status 503", "past its max_age") })
+		s.must(s.failsWith([]string{"scale", "shop", "6"}, "status 503"))
+	})
+}
+
 func TestAnotherNodeRenewsTheSnapshotOfADeadOne(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, manifest.RuntimeWasm)

@@ -196,11 +196,6 @@ func (in *instance) startReplica(ctx context.Context, t *replicaTemplate, img *i
 		case <-ctx.Done():
 		}
 	}()
-	var record *reads.Record
-	if in.fn.Cloned() && in.fn.HoldsReplacedSecret() { // it stands in for clones, which would have had their data
-		ctx, record = reads.WithRecord(ctx)
-		defer record.Seal()
-	}
 	if _, err := in.launchReplica(ctx, t, jail.Files{Mark: img.CodeFile()}); err != nil {
 		return err
 	}
@@ -208,11 +203,6 @@ func (in *instance) startReplica(ctx context.Context, t *replicaTemplate, img *i
 	err := in.passHooks(ctx, t)
 	if !stop() {
 		err = context.Cause(ctx)
-	}
-	if err == nil && record != nil {
-		if outages := record.Outages(); outages != "" {
-			err = errors.New(outages)
-		}
 	}
 	if err != nil {
 		return in.postMortem("starting a replica", err)

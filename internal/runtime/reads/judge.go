@@ -11,11 +11,13 @@ import (
 
 // Outages describes the calls that failed beyond doubt. It is empty if none did.
 func (r *Record) Outages() string {
+	r.Seal()
 	return r.describe(func(_ string, h *host) string { return h.outage })
 }
 
 // WorseThan says how the start went worse than the one that a revision came from. It is empty if it did not.
 func (r *Record) WorseThan(revision manifest.Function) string {
+	r.Seal()
 	return r.describe(func(to string, h *host) string {
 		before, known := revision.Start.Reads[to]
 		isNew := func(fault string) bool { return !slices.Contains(before.Oddities, fault) }
@@ -38,6 +40,22 @@ func (r *Record) WorseThan(revision manifest.Function) string {
 	})
 }
 
+// Lacks describes the hosts that have only failed so far, though the start of the revision's snapshot had no such trouble
+// with them. Calls that are still open do not count.
+func (r *Record) Lacks(revision manifest.Function) string {
+	return r.describe(func(to string, h *host) string {
+		before := revision.Start.Reads[to]
+		for _, fault := range append([]string{h.outage}, h.Oddities...) {
+			isLookup := fault == LookupFailed.fault || fault == NoSuchName.fault // one that works leaves no record
+			worked := before.Answered || isLookup && revision.Start.Reads != nil && !slices.Contains(before.Oddities, fault)
+			if fault != "" && worked && !h.Answered {
+				return fault
+			}
+		}
+		return ""
+	})
+}
+
 // errorBytes is room for most errors, with their headers and TLS's session tickets.
 const errorBytes = 2 << 10
 
@@ -45,7 +63,8 @@ const errorBytes = 2 << 10
 func shrank(before, now int64) bool { return 10*now < before || 4*now < 3*before && now <= errorBytes }
 
 func (r *Record) describe(faultOf func(to string, h *host) string) string {
-	r.Seal()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	var faults []string
 	for _, to := range slices.Sorted(maps.Keys(r.hosts)) {
 		if fault := faultOf(to, r.hosts[to]); fault != "" {

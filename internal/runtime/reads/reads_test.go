@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // A script is one connection. The server's pieces begin with > and the host's with <. A lone ! is the host hanging up.
@@ -135,5 +136,18 @@ func TestRevisionWithNoRecordFailsOnlyForAnOutage(t *testing.T) {
 		if said := (script{">GET / HTTP/1.1\r\n\r\n", answer(status)}).play(99).WorseThan(manifest.NewCloned("shop")); fails != (said != "") {
 			t.Errorf("after %d the verdict is %q", status, said)
 		}
+	}
+}
+
+func TestErrorUnderTLSThatIsAsLongAsTheDataFailsTheStart(t *testing.T) {
+	bug, fn := testenv.KnownBug(t, "K2"), manifest.NewCloned("shop")
+	answered := func(status int) *Record {
+		return script{">\x16\x03\x01\x00\x01h", ">" + sealed(200), "<" + sealed(len(answer(status)))}.play(99)
+	}
+	if fn.Start.Reads = answered(200).Accepted(nil); !fn.Start.Reads["host:1"].Answered {
+		t.Fatal("the first answer was not recorded")
+	}
+	if answered(503).WorseThan(fn) == "" {
+		bug.Errorf("the start would be published")
 	}
 }

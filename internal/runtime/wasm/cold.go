@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -88,6 +89,8 @@ func (r *wasmRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (runtim
 		return nil, err
 	}
 	in, err := r.launch(ctx, spec, state.Release, func(in *instance) error {
+		in.reads.Store(reads.From(ctx))
+		defer in.reads.Store(nil)
 		in.reserved = state.Cold.StartBytes + in.fn.DirtyBudgetBytes
 		return in.start(spec.Image.CodeFile(), module, state, func(int, time.Duration, string) {})
 	})

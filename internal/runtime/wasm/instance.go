@@ -45,7 +45,7 @@ type instance struct {
 	observe  func(preflight.Call) // nil unless a deploy watches its calls
 	isolated bool                 // a trial clone whose calls reach nobody
 
-	reads   *reads.Record                     // nil but in a snapshot's parent
+	reads   atomic.Pointer[reads.Record]      // nil unless its start is under way, and recorded
 	reloads atomic.Pointer[preflight.Reloads] // nil once a clone has caught up, and for most revisions
 
 	state wire.State // of its snapshot; set before its first order

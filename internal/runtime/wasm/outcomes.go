@@ -11,15 +11,15 @@ import (
 
 // noteOutcome does nothing for an instance that serves.
 func (a *access) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
-	in, reloads := a.in, a.in.reloads.Load()
-	if reloads == nil && in.reads == nil {
+	in, reloads, record := a.in, a.in.reloads.Load(), a.in.reads.Load()
+	if reloads == nil && record == nil {
 		return
 	}
 	to := describe(kind, payload).To
 	note := func(outcome reads.Outcome) {
 		reloads.Note(to, !outcome.Outage())
 		if preflight.IsWarmupHost(in.fn, to) {
-			in.reads.Note(to, outcome)
+			record.Note(to, outcome)
 		}
 	}
 	switch {

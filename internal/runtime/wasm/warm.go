@@ -130,7 +130,8 @@ func (w *warmup) startParent(in *instance, deadline time.Time) (err error) {
 	if w.memory, err = memfile.New("forktree-warmup", w.fn.MemoryLimitBytes); err != nil {
 		return err
 	}
-	in.observe, in.reads = w.noteCall, reads.From(w.ctx)
+	in.observe = w.noteCall
+	in.reads.Store(reads.From(w.ctx))
 	if err := in.boot(deadline, w.module, w.state, w.code, w.memory); err != nil {
 		return err
 	}
