@@ -206,7 +206,14 @@ func TestRunningNodePassesOverAVoterThatCameBackAlone(t *testing.T) {
 	stray.startAlone()
 	stray.await("open")
 	c.voters[1].kill()
-	c.voters[2].await("the catalog is unavailable") // so it has tried each server several times
+	for range 3 * len(c.voters) { // so it has tried each server
+		_, next := node.current.get()
+		select {
+		case <-next:
+		case <-node.Done():
+			t.Fatal(node.Err())
+		}
+	}
 	stray.kill()
 	c.start()
 	if got := node.generation(t); got != want {
