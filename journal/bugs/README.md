@@ -388,7 +388,7 @@ Those that are still open are the [known issues](../../README.md#known-issues). 
 - [The overdraft](bug-waiting-requests-took-the-overdraft.md): stalled clients took what was kept for buyers
 - [Copies of 0.1](copies-of-0.1-did-not-count.md): they stopped counting once they were encrypted
 - [A release at a full quota](release-at-a-full-quota.md): it ended every replica at once
-- [A drain without root](drain-without-root.md): the kernel may refuse the filter that stops new connections (open)
+- [A drain without root](drain-without-root.md): the kernel may refuse the filter that stops new connections
 
 ## Found in 0.3
 
@@ -404,10 +404,17 @@ Models found these at a219218a, each testing one part from outside.
 - [K6](bug-k6-scale-only-in-memory.md): a scale that was confirmed without etcd was forgotten
 - [U4](bug-u4-old-join-token-joins.md): a node with a former join token joined an external etcd
 - [U6](bug-u6-full-voter-stops-all.md): one voter with a full disk kept the cluster from starting
+- [K5](bug-k5-backup-lacks-a-snapshot.md): a backup by the recipe lacked a snapshot that its catalog names
 - [K13](bug-k13-advice-to-recover.md): a node advised a forced recovery on the way to three voters
+- [K14](bug-k14-record-vanishes-unseen.md): a record could vanish from the catalog unseen
+- [K73](bug-k73-lone-voter-waits-for-half.md): a lone voter on an old disk goes on although a member knows better
+- [U7](bug-u7-status-misses-a-sealed-secret.md): `status` called a server ready although it could not read a secret
 - [U12](bug-u12-deploy-misses-a-new-node.md): a deploy just after a node had joined was told that the cluster has one
+- [K15](bug-k15-earlier-scale-wins.md): an earlier `scale` wins over a later, smaller one
 - [U9](bug-u9-one-servers-word.md): one stray voter ended every running node
 - [U10](bug-u10-empty-lone-voter-ends-the-nodes.md): an empty lone voter ended the running nodes
+- [K27](bug-k27-deploy-waits-for-a-hung-disk.md): a deploy waited for a hung disk
+- [U5](bug-u5-permits-after-going-back.md): a node that went back to 0.2 never returned its connection permits
 
 ### Orders and stopping
 
@@ -447,6 +454,9 @@ Models found these at a219218a, each testing one part from outside.
 - [R16](bug-r16-a-direct-request-got-a-part.md): a direct request got a part of an h2c server's answer
 - [R22](bug-r22-a-304-with-a-length.md): an h2c server's 304 with a length became a 502
 - [R23](bug-r23-a-direct-request-lost-its-events.md): a direct request got an event stream without its events
+- [K4](bug-k4-half-an-answer-of-a-killed-worker.md): half an answer of a killed worker passed as whole
+- [K12](bug-k12-haproxy-hid-an-abort.md): HAProxy in `mode http` hid an abort from an HTTP/2 client
+- [X3](bug-x3-haproxy-passed-a-clients-claims.md): the manual's HAProxy line let a client choose its scheme and host
 - [R7](bug-r7-an-unread-upload-held-up-others.md): an unread upload held up other clients' requests
 - [R15](bug-r15-a-cut-stream-lost-its-lane.md): a Go function lost a lane with each stream that was cut
 - [R21](bug-r21-an-upload-stopped-at-a-failures-head.md): an upload to an h2c server stopped at a status of 300 or more
@@ -454,7 +464,9 @@ Models found these at a219218a, each testing one part from outside.
 - [R3](bug-r3-a-steady-upload-timed-out.md): an upload that the server read steadily got 504
 - [R4](bug-r4-a-whole-answer-had-no-limit.md): `max_body_kb` did not bound a whole answer
 - [R6](bug-r6-a-slow-download-failed-others.md): a slow download failed other clients' requests
+- [R8](bug-r8-a-long-header-ended-a-connection.md): a long header in HTTP/2 ended its connection's other requests
 - [R11](bug-r11-a-long-trailer-closed-a-link.md): a trailer of over 1,024 fields closed a link
+- [R12](bug-r12-a-quiet-gateways-old-certificate.md): a quiet gateway served its old certificate once more
 
 ### Releases and renewals
 
@@ -558,11 +570,15 @@ Models found these at a219218a, each testing one part from outside.
 ### Tests that failed by chance
 
 - [K65](bug-k65-cgroup-removed-before-its-first-process.md): a test failed once with "tasks: no such device"
+- [K67](bug-k67-cut-site-loses-buyers-on-starved-cores.md): a cut-off site's sale lost buyers on starved cores
+- [K68](bug-k68-outage-tests-refuse-on-starved-cores.md): tests of outages had buyers refused on a crowded machine
+- [K69](bug-k69-tests-on-starved-or-paused-cores.md): four tests that failed on starved or paused cores
+- [K70](bug-k70-two-single-failures.md): two single failures, whose fixes were only inferred
+- [K72](bug-k72-three-fixed-failures-rerun.md): three tests whose failures had been fixed, run again
 
 ### Found beside the fixes, or in them
 
-- [J1000](bug-j1000-stop-with-a-stream-strands-a-right.md): a node that is stopped while a stream is open exits with that instance's right
-- [J1000](bug-j1000-stream-strands-a-right.md): a node that stopped with an open stream kept its right
+- [J1000](bug-j1000-stream-strands-a-right.md): a node that is stopped while a stream is open exits with that instance's right
 - [J1001](bug-j1001-drain-with-no-successor.md): a drain ends the only working instance and reports success, though every successor has failed to start
 - [J1002](bug-j1002-stream-holds-the-last-right-at-a-drain.md): at a drain, one open stream keeps a function with a quota of 1 down for all of `stream_grace`
 - [J1003](bug-j1003-private-function-keeps-a-cut-off-node-ready.md): a cut-off node that can run only a private function passes `/readyz`, and refuses every client
@@ -592,7 +608,10 @@ Models found these at a219218a, each testing one part from outside.
 - [J1048](bug-j1048-secret-keeps-a-carriage-return.md): `secret set` keeps the carriage return of a file that was saved on Windows
 - [J1049](bug-j1049-revoked-token-works-during-a-restore.md): in a restore by the recipe, a revoked token works again until step 4, and what it deploys stays
 - [J1050](bug-j1050-large-catalog-never-restarts.md): three voters with sound disks cannot start again once checkpoint and log together pass 1.25 GiB
+- [J1120](bug-j1120-trace-after-answer.md): beside real buyers, a trace or context does not mark a call after the answer (open)
+- [J1160](bug-j1160-replica-without-data-past-max-age.md): past `max_age`, replicas with no data joined clones that had it
 - [J1200](bug-j1200-timers-late-after-a-pause.md): after a pause, a Go function's timers waited all over again
+- [J1201](bug-j1201-patient-fetch-lost-after-a-hang-up.md): a fetch that waited for its turn was lost after one hang-up
 - [J1300](bug-j1300-interrupted-once-leaves-empty-table.md): a Go handler that is interrupted inside `sync.Once` leaves its table empty, and the instance answers from it
 - [J1301](bug-j1301-interrupted-handler-keeps-its-mutex.md): an interrupted Go handler leaves its mutex locked, and the instance is not replaced while another path answers
 - [J1302](bug-j1302-worker-beside-a-server-gets-no-sigterm.md): a worker beside a server that outlasts its grace gets no SIGTERM, and loses confirmed orders
@@ -608,3 +627,14 @@ Models found these at a219218a, each testing one part from outside.
 - [J1323](bug-j1323-shrinking-data-stops-renewals.md): data under TLS that shrinks by over a quarter stops all renewals and rotations
 - [J1324](bug-j1324-restored-etcd-wants-the-former-token.md): no node starts on an external etcd that is restored from before a change of the join token
 - [J1325](bug-j1325-one-new-token-ends-all-nodes.md): with an external etcd, one node that starts with a new join token ends every running node
+- [J1340](bug-j1340-nginx-refused-a-hasty-body.md): nginx in h2c refused the first POST on each connection
+- [J1341](bug-j1341-loop-keeps-rehearsed-trace.md): a loop that a rehearsed request has started marks all later real orders as rehearsed
+- [J1342](bug-j1342-a-refused-upload-kept-its-place.md): an upload that a server has paused and refused hangs its client, and keeps its place after the client has left
+- [J1343](bug-j1343-a-closed-websocket-kept-its-place.md): a WebSocket that its server has closed keeps its place while the client is silent
+- [J1360](bug-j1360-streams-keep-a-windows-room.md): an equal's streams keep a window's room for all of their `stream_grace`
+- [J1361](bug-j1361-slow-starts-are-all-given-up.md): at a full quota, starts that are only slow are given up together, and `scale` fails
+- [J1362](bug-j1362-streams-on-two-draining-nodes.md): streams on two draining nodes keep all rights, and the function is down for their `stream_grace`
+- [J1363](bug-j1363-agent-hid-a-default-pythonpath.md): a replica loses its script's default for `PYTHONPATH`, and the deploy does not notice
+- [J1364](bug-j1364-stop-gives-up-slow-successors.md): a stop loses requests, because each slow successor is given up after 10 s
+- [J1365](bug-j1365-slow-hook-is-taken-for-hung.md): a clone whose hook always takes over 10 s is given up as hung
+- [J1380](bug-j1380-rollback-to-a-deleted-secret.md): a rollback to a revision whose secret was deleted takes a healthy function down

@@ -2,7 +2,7 @@
 
 Found by a model testing the core from outside, at a219218a.
 
-**How it showed.** Deploy the server of [J1000](bug-j1000-stop-with-a-stream-strands-a-right.md) on four nodes, with `quota: 1`.
+**How it showed.** Deploy the server of [J1000](bug-j1000-stream-strands-a-right.md) on four nodes, with `quota: 1`.
 
 1. Open `/function/shop/events` at a node that has no instance, and send ten requests a second to the three such nodes.
 2. Run `forktree node drain` for the instance's node.

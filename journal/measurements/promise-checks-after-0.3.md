@@ -62,7 +62,7 @@ timeout".
 
 | Case | Verdict |
 |---|---|
-| SIGTERM with a forwarded stream open | [J1000](../bugs/bug-j1000-stop-with-a-stream-strands-a-right.md), 3 of 3 runs |
+| SIGTERM with a forwarded stream open | [J1000](../bugs/bug-j1000-stream-strands-a-right.md), 3 of 3 runs |
 | A drain whose successors cannot start | [J1001](../bugs/bug-j1001-drain-with-no-successor.md), 3 of 3; one more failed in its set-up |
 | A drain with a stream, at a quota of 1 | [J1002](../bugs/bug-j1002-stream-holds-the-last-right-at-a-drain.md), 2 of 2 |
 | `/readyz` on a cut-off node with a private function | [J1003](../bugs/bug-j1003-private-function-keeps-a-cut-off-node-ready.md), 3 of 3 |
