@@ -206,6 +206,8 @@ type Outlook struct {
 	FleetHeld         int // their rights
 	// Overdue are starts that have taken far longer than usual. They are not among Starting.
 	Overdue int `cbor:",omitempty"`
+	// Departing is as in SiteSummary.
+	Departing int `cbor:",omitempty"`
 	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.
 	FleetWanted int `cbor:",omitempty"`
 	// Busy is the whole instances that the requests would keep busy, as far as cores allow, and 1 at least if there are any.

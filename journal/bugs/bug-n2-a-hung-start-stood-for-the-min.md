@@ -13,5 +13,5 @@ turn to other nodes.
 **Tests.** `TestFunctionComesBackThoughItsStartsHang`, `TestOverdueStartsGetOneTrialAndEndWhenItOvertakesThem` and
 `TestStartThatIsOnlySlowGetsItsTimeAtAFullQuota`.
 
-**Cost.** With no right or room to spare, a start that has merely become five times slower is begun again, and takes up to three
-times as long in all.
+**Left open.** With no right to spare, a hung start keeps its function down until `warmup_timeout`. Giving it up sooner also killed
+slow starts, and was withdrawn.

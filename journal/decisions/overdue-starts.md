@@ -14,8 +14,10 @@ These were judged by reasoning, and not built. What was chosen:
 - A start is overdue after five usual times, and 10 s at least. It goes on, but counts for nothing.
 - Its node makes one trial at a time beside it. A trial that succeeds shows that the earlier starts are hung, and ends them.
 - The site gives that node no room beyond its other instances. Floors, images and rights already follow room, so they move.
-- With no place for a trial, the newest overdue start is given up. Each such end doubles the patience, so a slow start gets its time.
-  The node then waits 2 s, in which its right can go to another.
+- An overdue trial is given up for another, which gets twice as long.
 
-In the simulator, a function with a quota of 1 or 8 and a `min` of 0 or 1 loses nothing from 30 s after its instances die, whether
+At first a start was also given up if it had the only place for a trial. That cured a hang at a quota of 1, but killed starts that
+were only slow, on node after node ([J1361](../bugs/bug-j1361-slow-starts-are-all-given-up.md)). It was withdrawn.
+
+In the simulator, a function with a quota of 8 and a `min` of 0 or 1 loses nothing from 30 s after its instances die, whether
 one start hangs or all those of one node. A canary's starts are never overdue, since they hold back only the canary.

@@ -19,3 +19,17 @@ would make. While the caller is short, those calls never come, and their forecas
 
 A callee was at first let take its caller's idle `min` too. That was withdrawn, since a `min` is promised to stay. A callee takes from
 a hold only if no other site has room for it, so that a held total dips only in a full fleet.
+
+## With the advised quotas
+
+`forktree-lab bench scenarios/lost-site-chain-6.yaml --standby on` ran seeds 1 to 5 side by side on an otherwise idle machine of 32
+cores, three times for each version in turn. These are the per cent lost from 10 to 20 s after the site died.
+
+| | Seeds 1, 4 and 5 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| a219218a | 0 | 0.96, 0.48, 0.32 | 0.32, 0.80, 0.48 |
+| With kinds | 0 | 0.64, 0.16, 0 | 0.48, 0, 0.64 |
+
+Both stay under 1%, since such quotas leave the callees no large reserve. The margin is thin: with quotas of 32, 9 and 9 for 34, 10
+and 10, the simulator loses 1.7% over twelve seeds. Moving rights by a smoothed rate made that 1.5%, which is within chance, and was
+not kept. The whole shop was not run again.

@@ -36,7 +36,7 @@ type Claim struct {
 type Place struct {
 	Allotted  int  // begins as the instances that it has there
 	Meanwhile int  // what it may have until Slow claims have made way
-	Outranked bool // a higher priority has taken some
+	Outranked bool // a higher priority or a minimum has taken some
 
 	Lasting   int // of those, the ones that are ready and have not been told to end
 	Min, Held int // of those, the ones that make up the claim's
@@ -227,7 +227,7 @@ func (s *Site) take(b bid, qualifies func(node int) bool) bool {
 	}
 	for _, v := range ended {
 		s.add(v.Claim, best, -1)
-		if b.Priority > v.Priority {
+		if b.Priority > v.Priority || b.kind == Minimum {
 			v.Places[best].Outranked = true
 		}
 	}

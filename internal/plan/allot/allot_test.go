@@ -202,3 +202,13 @@ func BenchmarkDivide(b *testing.B) {
 		}
 	}
 }
+
+func TestOnlyAnEqualsMinimumOutranksStreams(t *testing.T) {
+	for least := range 2 {
+		feed := claim(0, 4, 4)
+		Divide(make([]Free, 1), []*Claim{feed, claim(0, 1, 0).with(func(c *Claim) { c.Min = least })})
+		if got := feed.Places[0]; got.Allotted != 3 || got.Outranked != (least > 0) {
+			t.Errorf("beside a minimum of %d, the place is %+v", least, got)
+		}
+	}
+}

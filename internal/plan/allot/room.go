@@ -7,7 +7,7 @@ type Allotment struct {
 	Extra  int  `cbor:",omitempty"`
 	// MayTake says that its image is worth having on a full node, as when others would be made to leave it room.
 	MayTake bool `cbor:",omitempty"`
-	// Outranked says that a higher priority needs the room beyond the cap.
+	// Outranked says that a higher priority or a minimum needs the room beyond the cap.
 	Outranked bool `cbor:",omitempty"`
 }
 

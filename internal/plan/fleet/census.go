@@ -93,6 +93,7 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		c.outlook.Lasting += s.Lasting
 		c.outlook.Starting += s.Starting
 		c.outlook.Overdue += s.Overdue
+		c.outlook.Departing += s.Departing
 		c.outlook.Refusal = cmp.Or(c.outlook.Refusal, s.Refusal)
 		c.outlook.FleetRoom += s.Room
 		c.outlook.FleetHeld += s.Rights

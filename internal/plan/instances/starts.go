@@ -113,18 +113,18 @@ func (p *Pool) shedStarts() {
 	}
 }
 
-// tendOverdue gives up the overdue starts that nobody needs, or that stand in the way of a trial.
+// tendOverdue gives up an overdue trial for another, and the other overdue starts only once ready instances have met their need.
 // It returns want, with that trial.
 func (p *Pool) tendOverdue(want int) int {
 	if p.overdue == 0 {
 		return want
 	}
 	needed := want > p.ready || p.Fleet.Short() || p.Mixed()
-	blocked := p.starting == 0 && !p.failing() && (!p.mayFork() || len(p.all) >= p.Allowed())
-	for _, in := range slices.Backward(p.all) {
-		if in.overdue && (!needed || blocked) {
+	met := !needed && p.ready+p.Fleet.Lasting > 0
+	hasOriginal := slices.ContainsFunc(p.all, func(in *Instance) bool { return in.overdue && !in.trial })
+	for _, in := range p.all {
+		if in.trial = in.trial && hasOriginal; in.overdue && (met || in.trial) {
 			p.abandon(in, hung)
-			blocked = false
 		}
 	}
 	if needed {

@@ -1,6 +1,7 @@
 package instances
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,11 +90,11 @@ func TestOverdueStartsGetOneTrialAndEndWhenItOvertakesThem(t *testing.T) {
 }
 
 func TestStartThatIsOnlySlowGetsItsTimeAtAFullQuota(t *testing.T) {
-	const takes = 35 * time.Second
-	host, p := startingPool(1, 1)
-	for len(p.All()) == 0 || host.now < p.All()[0].startedAt+takes {
-		if host.pass(time.Second); host.now > 3*takes {
-			t.Fatalf("no start was given %v", takes)
-		}
+	host, p := startingPool(2, 2)
+	first := slices.Clone(p.All())
+	host.pass(time.Minute)
+	p.Sizer.Target = 0 // as the planner orders of a stalled node
+	if host.pass(time.Minute); !slices.Equal(p.All(), first) {
+		t.Error("a start was given up, though no instance is ready")
 	}
 }

@@ -78,3 +78,12 @@ func TestStreamsAtADrainDoNotKeepAFunctionsOnlyRight(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamsOnTwoDrainingNodesDoNotKeepAllRights(t *testing.T) {
+	p, in := poolOfOne(1)
+	in.Streams.Opened()
+	p.Fleet = plan.Outlook{FleetHeld: 2, Departing: 2, FleetWanted: 2}
+	if p.Dismiss("the node is draining"); !in.Process.(*pipeliningProcess).cut {
+		t.Error("the stream keeps its right")
+	}
+}
