@@ -14,7 +14,7 @@ type Relief struct {
 // Check takes the instances that the node has ready, and its latest outlook. The node is relieved once others
 // run what the function needs, or once none is starting, as when the quota has no room for a successor.
 func (r *Relief) Check(now time.Duration, ready int, o Outlook) (relieved bool) {
-	if o.Starting > 0 || !r.watching {
+	if o.Starting+o.Overdue > 0 || !r.watching {
 		r.watching, r.startingAt = true, now
 	}
 	return ready == 0 || o.Lasting >= max(1, o.FleetWanted) || now >= r.startingAt+reliefSettles

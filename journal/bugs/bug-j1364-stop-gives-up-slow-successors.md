@@ -16,3 +16,4 @@ See also [J1361](bug-j1361-slow-starts-are-all-given-up.md).
 **Fix.** A start is no longer given up to make a place for another, nor while no instance is ready.
 
 **Test.** `TestStartThatIsOnlySlowGetsItsTimeAtAFullQuota`.
+A stop also waits for a successor that is overdue, which `TestDrainWaitsForASuccessorThatIsOverdue` shows.
