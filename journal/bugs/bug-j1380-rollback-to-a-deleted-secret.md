@@ -1,6 +1,5 @@
 # J1380: a rollback to a revision whose secret was deleted takes a healthy function down
 
-Open.
 
 Found at 8b24b397 by a model trying to break the fixes. It came with the fix for J1047.
 
@@ -15,3 +14,7 @@ then goes down too. `status` names the cause. Without the deletion, or at a21921
 **Cause.** A revision that holds a deleted secret can no longer start an instance. `Catalog.redirect`, in
 `internal/control/catalog/revision.go`, does not ask `DeletedSince`, so it gives such a revision the traffic, and the instances of
 the other are retired.
+
+**Fix.** `rollback` and `traffic` refuse to give such a revision a share, and name the secret.
+
+**Test.** `TestRevisionWithADeletedSecretIsGivenNoTraffic`.

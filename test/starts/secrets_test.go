@@ -99,3 +99,13 @@ func TestNoInstanceStartsWithADeletedSecret(t *testing.T) {
 		s.must(s.failsWith([]string{"scale", "shop", "6"}, "there is no secret key"))
 	})
 }
+
+func TestRevisionWithADeletedSecretIsGivenNoTraffic(t *testing.T) {
+	withAKey(t, func(s *shop) {
+		s.run("deploy", s.dir)
+		s.write("clone: false")
+		s.run("deploy", s.dir)
+		s.run("secret", "delete", "key", "--force")
+		s.must(s.failsWith([]string{"rollback", "shop"}, "nothing was changed, because revision 1 starts with the deleted secret key"))
+	})
+}

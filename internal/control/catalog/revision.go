@@ -255,6 +255,11 @@ func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, fa
 		if err := edit(f); err != nil {
 			return err
 		}
+		for _, r := range f.Revisions() {
+			if gone := view.DeletedSince(r.Spec); len(gone) > 0 && f.hasShare(r.Number) && !before.hasShare(r.Number) {
+				return fmt.Errorf("nothing was changed, because revision %d starts with the deleted secret %s; set that again first", r.Number, gone[0])
+			}
+		}
 		f.editSecrets(func(number int64, spec manifest.Function) *manifest.HeldSecrets {
 			if before.hasShare(number) || !f.hasShare(number) {
 				return spec.Holds
