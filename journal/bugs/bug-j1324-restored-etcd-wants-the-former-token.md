@@ -11,3 +11,7 @@ two runs showed it. At a219218a, or with a backup from after the change, the fun
 
 **The cause.** `checkJoinToken`, from the fix of U4, goes by the fingerprint in etcd, which the restore has put back. It runs
 before any loss is accepted, and only the former token itself overrules it.
+
+**Kept.** U4 was worse, since void tokens could command the cluster. `etcdctl del /forktree/join-token` should let the nodes start. Letting
+`--recover-catalog` overrule the fingerprint was not built: with [J1325](bug-j1325-one-new-token-ends-all-nodes.md), one stale node that has
+the flag would end all the others.

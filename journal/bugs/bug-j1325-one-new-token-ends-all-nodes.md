@@ -11,3 +11,5 @@ cost that machine, and now stops the cluster.
 
 **The cause.** Since the fix of U4, `vet` records a new fingerprint without asking whether members still run under the former
 one, and each of those ends at its next `audit`.
+
+**Kept.** U4 was worse, and a node that went on under the former token would bring it back. No fix has been tried.
