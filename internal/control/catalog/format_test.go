@@ -16,7 +16,7 @@ func TestPublishIsRefusedWhileAMemberRunsAnOlderVersion(t *testing.T) {
 	t.Parallel()
 	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
 	must(t, a.updateFleet(ctx, nil, func(*reading) ([]clientv3.Op, error) {
-		return []clientv3.Op{put(memberKey("laggard"), Member{Name: "laggard", Format: 2})}, nil
+		return []clientv3.Op{put(memberKey("laggard"), Member{Name: "laggard", Format: oldestFormat})}, nil
 	}))
 	if _, err := a.Publish(ctx, spec(2), newSnapshot(), twoNodes); err == nil || !strings.Contains(err.Error(), "older version of forktree (laggard)") {
 		t.Fatalf("the publish ended with %v", err)
