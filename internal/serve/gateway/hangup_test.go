@@ -110,12 +110,17 @@ func newShop(t *testing.T, forwarded bool, options Options) shop {
 		s.peers, hangUp = linkTo(mesh.New(mesh.Config{Exchange: g.ExchangePeer}))
 		t.Cleanup(func() { go hangUp() })
 		g = New("entry", s.peers, func(string) {}, options)
-		s.front = g.Add(spec, dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name), 0)
+		s.front = g.Add(spec, emptyPool(spec.Name), 0)
 		s.front.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		await(t, "the peer is connected", func() bool { return s.peers.Usable("peer") })
 	}
 	s.Server = serve(t, g.Handle, func(s *Server) { s.budget, s.proxies = g.budget, options.Proxies })
 	return s
+}
+
+// emptyPool is that of a node which only forwards.
+func emptyPool(function string) *dispatch.Pool {
+	return dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0), Log: func(event.Event) {}}, function)
 }
 
 func await(t *testing.T, what string, done func() bool) {

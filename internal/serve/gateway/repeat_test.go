@@ -81,7 +81,7 @@ func entryTo(t *testing.T, answer func(handOver) []byte) *Function {
 	t.Cleanup(func() { go hangUp() })
 	spec := manifest.NewCloned("f")
 	spec.Idempotent = true
-	f := New("entry", peers, func(string) {}, Options{}).Add(spec, dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name), 0)
+	f := New("entry", peers, func(string) {}, Options{}).Add(spec, emptyPool(spec.Name), 0)
 	f.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 	await(t, "the peer is connected", func() bool { return peers.Usable("peer") })
 	return f

@@ -46,7 +46,7 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 		defer hangUp()
 
 		g, spec := New("entry", peers, func(string) {}, Options{}), manifest.NewCloned("checkout")
-		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
+		empty := emptyPool(spec.Name)
 		defer empty.Close()
 		g.Add(spec, empty, 0).SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		synctest.Wait()
@@ -98,7 +98,7 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				defer hangUp()
 
 				spec := manifest.NewCloned("checkout")
-				empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
+				empty := emptyPool(spec.Name)
 				defer empty.Close()
 				f := New("entry", peers, func(string) {}, Options{}).Add(spec, empty, 0)
 				planning, stop := context.WithCancel(t.Context())
@@ -132,7 +132,7 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 
 		g, spec := New("entry", peers, func(string) {}, Options{}), manifest.NewCloned("checkout")
 		spec.MaxBodyBytes = 64 << 20
-		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
+		empty := emptyPool(spec.Name)
 		defer empty.Close()
 		g.Add(spec, empty, 0).SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		synctest.Wait()

@@ -140,7 +140,7 @@ func newStreamShop(t *testing.T, forwarded bool, options Options) *streamShop {
 		s.peers, hangUp = linkTo(mesh.New(mesh.Config{Exchange: s.serving.ExchangePeer}))
 		t.Cleanup(func() { go hangUp() })
 		s.entry = New("entry", alwaysUsable{s.peers}, func(string) {}, options)
-		s.front = s.entry.Add(spec, dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name), 0)
+		s.front = s.entry.Add(spec, emptyPool(spec.Name), 0)
 		s.front.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		await(t, "the peer is connected", func() bool { return s.peers.Usable("peer") })
 	}
