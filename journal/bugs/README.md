@@ -638,3 +638,4 @@ Models found these at a219218a, each testing one part from outside.
 - [J1364](bug-j1364-stop-gives-up-slow-successors.md): a stop loses requests, because each slow successor is given up after 10 s
 - [J1365](bug-j1365-slow-hook-is-taken-for-hung.md): a clone whose hook always takes over 10 s is given up as hung
 - [J1380](bug-j1380-rollback-to-a-deleted-secret.md): a rollback to a revision whose secret was deleted takes a healthy function down
+- [J1400](bug-j1400-loan-ends-during-the-look.md): a deploy was refused for a `Conn` that had just been given back

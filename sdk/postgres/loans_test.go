@@ -183,3 +183,19 @@ func TestClosingOnePoolReleasesOnlyItsOwnLocks(t *testing.T) {
 		t.Errorf("the deploy would be refused for %s", got)
 	}
 }
+
+// A pool gives its session back in a goroutine of its own, which may run just as the snapshot is taken.
+func TestLoanThatEndsDuringTheLookHoldsNothing(t *testing.T) {
+	l := newNode(t, 1).start("r", true)
+	for range 100 {
+		conn, err := l.Conn(t.Context())
+		must(t, err)
+		run(t, conn, "SELECT 1")
+		closed := make(chan error)
+		go func() { closed <- conn.Close() }()
+		got, _ := l.client.Load().Held()
+		if must(t, <-closed); got != "" {
+			t.Fatalf("the deploy would be refused for %s", got)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
 
@@ -22,7 +23,7 @@ var (
 	callNode = host.Call
 	// endUnasked reports false before a snapshot, where the node has a say.
 	endUnasked = func(_ string, loan uint32) bool {
-		if host.Initialising() {
+		if host.Initialising() || sdk.Identity() == "" { // asking while it initialises would be warned of
 			return false
 		}
 		host.GiveBack(loan)

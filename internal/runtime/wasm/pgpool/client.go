@@ -156,12 +156,18 @@ func (c *Client) Held() (what, database string) {
 	for _, number := range numbers {
 		if l := c.enter(number); l != nil {
 			what = l.held()
-			if l.calls.Done(); what != "" {
+			if l.calls.Done(); what != "" && c.isOpen(number) { // its end would have failed the look
 				return what, l.pool.database
 			}
 		}
 	}
 	return "", ""
+}
+
+func (c *Client) isOpen(number uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.loans[number] != nil
 }
 
 // noteLeftLock looks at a warm-up's session before it is cleaned. A normal server's
