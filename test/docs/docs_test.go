@@ -106,6 +106,9 @@ func TestReadmeIsShortAndLeadsToEveryPage(t *testing.T) {
 	if words := len(strings.Fields(all["README.md"])); words >= 900 {
 		t.Errorf("the README has %d words", words)
 	}
+	if heading.MatchString(all[knownIssues]) {
+		t.Error("the known issues are not the README's last section")
+	}
 	for name := range all {
 		if strings.HasPrefix(name, "docs/") && !strings.Contains(all["README.md"], "]("+name+")") {
 			t.Errorf("the README does not link to %s", name)
