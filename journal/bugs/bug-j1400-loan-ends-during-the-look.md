@@ -7,9 +7,10 @@
 **Cause.** A pool gives its session back in a goroutine. If that ends the loan while the node asks the session what it holds, the
 question fails, which was taken for a `Conn`. That this was the failed run's cause is inferred from its words.
 
-**Fix.** A loan that has ended meanwhile holds nothing. The SDK also gives a session back by a call until the snapshot again; the fix
-of T1 had narrowed that to the `init` functions by mistake.
+**Fix.** The question and a giving back take turns. The SDK also gives a session back by a call until the snapshot again; the fix of T1
+had narrowed that to the `init` functions by mistake.
 
-**Test.** `TestLoanThatEndsDuringTheLookHoldsNothing`.
+**Test.** `TestLoanThatEndsDuringTheLookHoldsNothing` and `TestLockOfALoanThatEndsDuringTheLookIsNamed`.
 
-**Cost, and what failed.** Nothing.
+**Cost, and what failed.** Nothing. The first fix excused a loan that had ended meanwhile, and a second reader saw that this let a real
+lock pass.

@@ -199,3 +199,20 @@ func TestLoanThatEndsDuringTheLookHoldsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestLockOfALoanThatEndsDuringTheLookIsNamed(t *testing.T) {
+	n := newNode(t, 1)
+	for range 20 {
+		l := n.start("r", true)
+		conn, err := l.Conn(t.Context())
+		must(t, err)
+		run(t, conn, "SELECT pg_advisory_lock(89)")
+		closed := make(chan error)
+		go func() { closed <- conn.Close() }()
+		got, _ := l.client.Load().Held()
+		if must(t, <-closed); !strings.Contains(got, "advisory lock") {
+			t.Fatalf("the warm-up holds %q", got)
+		}
+		l.end()
+	}
+}

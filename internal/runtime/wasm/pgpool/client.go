@@ -26,6 +26,9 @@ type Client struct {
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
 
+	// looking keeps Held and the step GiveBack apart, since each would fail the other's look at a session. It comes before mu.
+	looking sync.RWMutex
+
 	mu    sync.Mutex
 	loans map[uint32]*loan
 	// leftLocks holds the database of each loan that a warm-up gave back with an advisory lock.
@@ -71,6 +74,8 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 	case call.Steps == abi.Greet:
 		return c.greet(ctx, call.Database)
 	case call.Steps == abi.GiveBack:
+		c.looking.RLock()
+		defer c.looking.RUnlock()
 		defer c.End(call.Loan)
 		return c.noteLeftLock(call.Loan), nil
 	case call.Steps&abi.Borrow != 0:
@@ -147,6 +152,8 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 // Held names something that an open loan holds, and that the guest may rely on without
 // another word to the database. It is empty if there is none. The guest must be stopped.
 func (c *Client) Held() (what, database string) {
+	c.looking.Lock()
+	defer c.looking.Unlock()
 	c.mu.Lock()
 	numbers, locked := slices.Sorted(maps.Keys(c.loans)), slices.Sorted(maps.Values(c.leftLocks))
 	c.mu.Unlock()
@@ -156,18 +163,12 @@ func (c *Client) Held() (what, database string) {
 	for _, number := range numbers {
 		if l := c.enter(number); l != nil {
 			what = l.held()
-			if l.calls.Done(); what != "" && c.isOpen(number) { // its end would have failed the look
+			if l.calls.Done(); what != "" {
 				return what, l.pool.database
 			}
 		}
 	}
 	return "", ""
-}
-
-func (c *Client) isOpen(number uint32) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.loans[number] != nil
 }
 
 // noteLeftLock looks at a warm-up's session before it is cleaned. A normal server's
