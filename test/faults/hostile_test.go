@@ -139,7 +139,7 @@ func TestProductionNodeHasNoFaultHook(t *testing.T) {
 	if out, err = list.Output(); err != nil || strings.Contains(string(out), "/internal/lab") {
 		t.Errorf("the product imports the lab: %v\n%s", err, out)
 	}
-	search := exec.Command("grep", "-rlw", "Hooks", "--include=*.go", "cmd", "internal/cli", "internal/control", "internal/serve")
+	search := exec.Command("grep", "-rlw", "Hooks", "--include=*.go", "--exclude=*_test.go", "cmd", "internal/cli", "internal/control", "internal/serve")
 	search.Dir = list.Dir
 	if out, _ = search.CombinedOutput(); len(out) > 0 {
 		t.Errorf("code that takes flags or requests names the hooks:\n%s", out)
