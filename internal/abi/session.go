@@ -37,22 +37,44 @@ type SessionCall struct {
 	Data     []byte
 	// A session that is borrowed is no older, and has been idle no longer, than these. A zero asks nothing.
 	LifetimeMillis, IdleMillis uint32
-	// Borrower tells apart the requests that an instance has at once. One that holds a session may be waiting for a second.
-	Borrower uint32
+	Borrower                   Borrower
 }
+
+// A Borrower says who wants a session. One that holds a session may be waiting for a second. Any part may be 0.
+type Borrower uint32
+
+const requestBits = 11
+
+// NewBorrower keeps the low bits of each number.
+func NewBorrower(request uint32, goroutine uint64, keeps bool) Borrower {
+	b := Borrower(goroutine)<<(requestBits+1) | Borrower(Borrower(request).Request())
+	if keeps {
+		b |= 1 << requestBits
+	}
+	return b
+}
+
+// Request tells apart those that an instance has at once.
+func (b Borrower) Request() uint32 { return uint32(b) & (1<<requestBits - 1) }
+
+// Keeps says that the session is for a transaction or a Conn, and not for one statement.
+func (b Borrower) Keeps() bool { return b>>requestBits&1 != 0 }
+
+// Goroutine tells apart those of a request.
+func (b Borrower) Goroutine() uint32 { return uint32(b) >> (requestBits + 1) }
 
 // AppendSessionCall appends the encoded call to dst.
 func AppendSessionCall(dst []byte, c SessionCall) []byte {
 	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, uint32(c.Steps)), c.Loan)
 	dst = appendString(appendString(dst, c.Database), c.Data)
-	if c.LifetimeMillis|c.IdleMillis|c.Borrower == 0 {
+	if c.LifetimeMillis|c.IdleMillis|uint32(c.Borrower) == 0 {
 		return dst
 	}
 	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, c.LifetimeMillis), c.IdleMillis)
 	if c.Borrower == 0 {
 		return dst
 	}
-	return binary.LittleEndian.AppendUint32(dst, c.Borrower)
+	return binary.LittleEndian.AppendUint32(dst, uint32(c.Borrower))
 }
 
 // ParseSessionCall decodes a call. Its data points into b.
@@ -64,8 +86,8 @@ func ParseSessionCall(b []byte) (SessionCall, error) {
 		c.LifetimeMillis, c.IdleMillis = d.uint32(), d.uint32()
 		last := c.LifetimeMillis | c.IdleMillis
 		if len(d.rest) > 0 {
-			c.Borrower = d.uint32()
-			last = c.Borrower
+			last = d.uint32()
+			c.Borrower = Borrower(last)
 		}
 		known = known && last != 0
 	}

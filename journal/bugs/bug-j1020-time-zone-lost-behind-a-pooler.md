@@ -13,6 +13,6 @@ right without the pooler, and from an ordinary program with the same pgx, pooler
 applies a client's start-up parameters by `SET`, so `DISCARD ALL` undoes them, and PgBouncer takes the value that the server then reports for the client's wish.
 By reading, `DateStyle`, `client_encoding` and `application_name` go the same way.
 
-**Fix.** Behind a pooler, cleaning also sets again what the session was opened with, in the same round trip.
+**Fix.** Behind a pooler, cleaning [undoes only what a loan changed](../decisions/sessions-behind-a-pooler.md).
 
 **Test.** `TestSettingsLastBehindAPooler`, with a real PgBouncer in both modes.

@@ -12,9 +12,9 @@ pooler. All succeed. Only the first row is in `shop.orders`, and the other 19 ar
 The pooler does not set that again, and lends the session to all its clients. [J1020](bug-j1020-time-zone-lost-behind-a-pooler.md) comes from the same statement, but
 here the setting is not in the address, so the node cannot take it from there. [J1022](bug-j1022-cleaning-misses-a-poolers-session.md) needs more cleaning, not less.
 
-**Fix.** Behind a pooler the node asks a new session for its role and for all that has been `SET` there, and sets those again after
-each `DISCARD ALL`. A list of the parameters that PgBouncer tracks was tried first, and fixed only J1020. PostgreSQL does not list
-settings with made-up names, such as `app.tenant`, so one of those in a `connect_query` is still lost. A setting that another client
-has left in the pooler's session is taken for the pooler's.
+**Fix.** Behind a pooler the node resets nothing wholesale. It undoes what the loan changed, or has the pooler replace the session. [The decision](../decisions/sessions-behind-a-pooler.md) has the options and the cost.
 
-**Test.** `TestSettingsLastBehindAPooler`.
+**What failed.** A list of the parameters that PgBouncer tracks fixed only J1020. Setting again all that a new session had missed made-up names such as
+`app.tenant`, which PostgreSQL does not list, and caused [J1308](bug-j1308-another-clients-setting-is-put-back.md).
+
+**Tests.** `TestSettingsLastBehindAPooler` and `TestWhatALoanLeavesReachesNoOtherClientOfAPooler`.

@@ -1,7 +1,5 @@
 # J1308: behind PgBouncer, the node puts back a setting that another client has reset, so confirmed writes go to the wrong schema
 
-Open.
-
 Found by a model trying to break the fixes.
 
 **How it showed.** PgBouncer has `pool_mode = transaction` and `default_pool_size = 1`. The schemas `public` and `archive` each have a table `orders`. Through the pooler,
@@ -15,8 +13,6 @@ end with the `RESET`.
 **Cause.** `setUp` (internal/runtime/wasm/pgpool/session.go) takes all that is set in the pooler's session for the pooler's own, as J1031's page says. `clean` sets it
 again after every loan, for as long as the node's session lasts, and the pooler lends the result to all its clients.
 
-**Kept.** J1031 was worse: it needs only a pooler's ordinary `connect_query`, and this needs a client that uses `SET` in transaction
-mode, which misleads the pooler's other clients too while it lasts. To clean settings only after a loan whose text has a `SET` would
-narrow this, but would let a stored function's setting reach the next borrower.
+**Fix.** The node puts back only what it read from the same server session as the loan began, and no other client has had that session since. [The decision](../decisions/sessions-behind-a-pooler.md) has the options and the cost.
 
-**Test.** `TestSettingThatAnotherClientOfAPoolerHasResetStaysReset`, an expected failure.
+**Test.** `TestSettingThatAnotherClientOfAPoolerHasResetStaysReset`.

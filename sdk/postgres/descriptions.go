@@ -11,21 +11,18 @@ import (
 )
 
 // pgx encodes a statement's arguments by its description, so one from before a change to the schema would
-// cut them down to the old types. A description is therefore used again only within a transaction,
-// whose locks keep others from changing its tables, and only while that does nothing but read and write rows.
+// cut them down to the old types. A transaction's locks keep others from changing its tables, but any statement of its own may
+// change them, or its search_path. A description is therefore used again only if a transaction repeats its statement at once.
 
-// forgetDescriptions spares a connection that has a named statement, which pgx would forget too. That one ends with its session.
-func forgetDescriptions(conn *pgx.Conn) {
-	if !socketOf(conn).isSingleUse() {
+// forgetDescriptions takes the next statement, or "" if that has no one text. It spares a connection that has
+// a named statement, which pgx would forget too. That one ends with its session.
+func forgetDescriptions(conn *pgx.Conn, next string) {
+	s := socketOf(conn)
+	repeats := next != "" && next == s.lastText && conn.PgConn().TxStatus() != 'I'
+	if s.lastText = next; !repeats && !s.isSingleUse() {
 		ended, end := context.WithCancel(context.Background())
 		end()
 		_ = conn.DeallocateAll(ended) // which empties pgx's caches, and then sends nothing
-	}
-}
-
-func afterCommand(conn *pgx.Conn, tag pgconn.CommandTag) {
-	if !tag.Select() && !tag.Insert() && !tag.Update() && !tag.Delete() {
-		forgetDescriptions(conn)
 	}
 }
 

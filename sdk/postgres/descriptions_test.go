@@ -78,6 +78,19 @@ func TestTransactionFollowsItsOwnChangeOfTheSchema(t *testing.T) {
 	must(t, tx.Rollback())
 }
 
+func TestTransactionFollowsAQueryThatChangesItsSearchPath(t *testing.T) {
+	tx, err := newNode(t, 1).start("r", false).Begin()
+	must(t, err)
+	run(t, tx, "CREATE TABLE sales (price integer); CREATE SCHEMA exact CREATE TABLE sales (price numeric)")
+	run(t, tx, "INSERT INTO sales VALUES ($1)", 20.0)
+	run(t, tx, "SELECT set_config('search_path', $1, true)", "exact")
+	run(t, tx, "INSERT INTO sales VALUES ($1)", 19.99)
+	if stored := ask(t, tx, "SELECT price::text FROM exact.sales"); stored != "19.99" {
+		t.Errorf("19.99 was stored as %s", stored)
+	}
+	must(t, tx.Rollback())
+}
+
 // A database that is restored from a dump has other numbers for its types.
 func TestStatementOutlivesTheNumberOfItsType(t *testing.T) {
 	l := newNode(t, 1).start("r", false)

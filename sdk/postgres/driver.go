@@ -186,8 +186,8 @@ func (c *conn) PrepareContext(ctx context.Context, text string) (driver.Stmt, er
 	if err != nil {
 		return nil, err
 	}
-	needsTx := sqltext.LeavesState(text) && nearestCaller("sql.(*Conn).PrepareContext") == ""
-	return statement{c, text, len(description.ParamOIDs), needsTx}, nil
+	onConn := nearestCaller("sql.(*Conn).PrepareContext") != ""
+	return statement{c, text, len(description.ParamOIDs), onConn, !onConn && sqltext.LeavesState(text)}, nil
 }
 
 // A statement is sent afresh each time, since any session may run it.
@@ -195,9 +195,17 @@ type statement struct {
 	conn   *conn
 	text   string
 	inputs int
+	onConn bool
 	// needsTx means that it leaves state in its session, and belongs to no Conn.
 	// Tx.Stmt shares it with the *sql.DB, so only each run can be refused.
 	needsTx bool
+}
+
+func (s statement) mark(ctx context.Context) context.Context {
+	if s.onConn {
+		return context.WithValue(ctx, ofConn{}, true)
+	}
+	return ctx
 }
 
 func (s statement) isBare() bool { return s.needsTx && s.conn.Conn().PgConn().TxStatus() == 'I' }
@@ -206,14 +214,14 @@ func (s statement) QueryContext(ctx context.Context, arguments []driver.NamedVal
 	if s.isBare() {
 		return nil, errBare
 	}
-	return s.conn.QueryContext(ctx, s.text, arguments)
+	return s.conn.QueryContext(s.mark(ctx), s.text, arguments)
 }
 
 func (s statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
 	if s.isBare() {
 		return nil, errBare
 	}
-	return s.conn.ExecContext(ctx, s.text, arguments)
+	return s.conn.ExecContext(s.mark(ctx), s.text, arguments)
 }
 
 // database/sql calls the two methods above, and never these older ones.

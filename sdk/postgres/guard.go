@@ -24,21 +24,24 @@ func (guard) TraceQueryStart(ctx context.Context, conn *pgx.Conn, query pgx.Trac
 	if sqltext.LeavesState(query.SQL) && calledOnPool() {
 		socketOf(conn).fail(errBare)
 	}
-	return admit(ctx, conn)
+	forgetDescriptions(conn, query.SQL)
+	noteUser(ctx, conn)
+	return admit(ctx)
 }
 
 func (guard) TracePrepareStart(ctx context.Context, conn *pgx.Conn, prepare pgx.TracePrepareStartData) context.Context {
 	if prepare.Name != "" { // pgx would take it to be in the next session too
 		socketOf(conn).useOnce()
 	}
-	return admit(ctx, conn)
+	return admit(ctx)
 }
 
 func (guard) TraceBatchStart(ctx context.Context, conn *pgx.Conn, batch pgx.TraceBatchStartData) context.Context {
 	if leavesState(batch.Batch) && calledOnPool() {
 		socketOf(conn).fail(errBare)
 	}
-	return admit(ctx, conn)
+	forgetDescriptions(conn, "")
+	return admit(ctx)
 }
 
 // leavesState lets a batch's statements prepare their session for each other, but not for a later one.
@@ -54,32 +57,45 @@ func leavesState(batch *pgx.Batch) bool {
 }
 
 func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {
-	return admit(ctx, conn)
+	forgetDescriptions(conn, "")
+	return admit(ctx)
 }
 
-func (guard) TraceQueryEnd(_ context.Context, conn *pgx.Conn, query pgx.TraceQueryEndData) {
-	afterCommand(conn, query.CommandTag)
+func (guard) TraceQueryEnd(_ context.Context, conn *pgx.Conn, _ pgx.TraceQueryEndData) {
+	socketOf(conn).endRows()
 }
 
-func (guard) TraceBatchQuery(_ context.Context, conn *pgx.Conn, query pgx.TraceBatchQueryData) {
-	afterCommand(conn, query.CommandTag)
-}
-
+func (guard) TraceBatchQuery(context.Context, *pgx.Conn, pgx.TraceBatchQueryData)   {}
 func (guard) TracePrepareEnd(context.Context, *pgx.Conn, pgx.TracePrepareEndData)   {}
 func (guard) TraceBatchEnd(context.Context, *pgx.Conn, pgx.TraceBatchEndData)       {}
 func (guard) TraceCopyFromEnd(context.Context, *pgx.Conn, pgx.TraceCopyFromEndData) {}
 
 // admit does what every kind of statement needs first, and returns ctx.
-func admit(ctx context.Context, conn *pgx.Conn) context.Context {
-	if conn.PgConn().TxStatus() == 'I' {
-		forgetDescriptions(conn)
-	}
+func admit(ctx context.Context) context.Context {
 	// pgx looks only at Done, and with one thread a deadline's timer can fire late.
 	if deadline, ok := ctx.Deadline(); ok && ctx.Done() != nil && !time.Now().Before(deadline) {
 		<-ctx.Done()
 	}
 	return ctx
 }
+
+// ofConn marks the context of a statement that was prepared on a sql.Conn.
+type ofConn struct{}
+
+// noteUser tells the socket for how long a query's caller needs the session.
+func noteUser(ctx context.Context, conn *pgx.Conn) {
+	if conn.PgConn().TxStatus() != 'I' {
+		return
+	}
+	switch caller := nearestCaller(queryUsers...); {
+	case caller == "", strings.HasPrefix(caller, "sql.(*Conn)"), caller == "sql.(*DB).BeginTx", ctx.Value(ofConn{}) != nil:
+		socketOf(conn).willKeep()
+	case strings.HasSuffix(caller, ".QueryContext"), caller == "pgxpool.(*Pool).Query":
+		socketOf(conn).expectRows()
+	}
+}
+
+var queryUsers = append([]string{"pgxpool.(*Pool).Acquire", "pgxpool.(*Pool).Exec", "pgxpool.(*Pool).Query", "pgxpool.(*Pool).QueryRow"}, users...)
 
 // calledOnPool reports whether the running statement was given to a *sql.DB or a
 // *pgxpool.Pool, and not to a transaction or a Conn. Neither tells its driver.

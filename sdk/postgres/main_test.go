@@ -64,10 +64,11 @@ func TestMain(m *testing.M) {
 
 // A node has one function, with a schema of its own.
 type node struct {
-	t     *testing.T
-	pools *pgpool.Pools
-	fn    manifest.Function
-	more  string // for the end of the address
+	t      *testing.T
+	pools  *pgpool.Pools
+	fn     manifest.Function
+	more   string // for the end of the address
+	pooler string // its address, if there is one
 }
 
 func newNode(t *testing.T, connections int) *node {

@@ -8,10 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
 	"github.com/forktree/forktree/internal/testkit/testenv"
@@ -24,10 +28,12 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 	must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	must(t, os.Chmod(dir, 0o777))
+	_, err = server.Exec(t.Context(), "CREATE DATABASE "+n.fn.Name) // so that no other test's stored functions count
+	must(t, err)
 	database, settings := server.Config().ConnConfig, filepath.Join(dir, "pgbouncer.ini")
-	text := fmt.Sprintf("[databases]\npostgres = host=%s user=%s connect_query='SET search_path = shop'\n"+
+	text := fmt.Sprintf("[databases]\npostgres = host=%s user=%s dbname=%s connect_query='SET search_path = shop; SET app.venue = arena'\n"+
 		"[pgbouncer]\nunix_socket_dir = %s\nauth_type = any\npool_mode = %s\n",
-		database.Host, database.User, dir, mode)
+		database.Host, database.User, n.fn.Name, dir, mode)
 	if os.Getuid() == 0 {
 		text += "user = postgres\n"
 	}
@@ -46,21 +52,22 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 			t.Fatal(err)
 		}
 	}
+	n.pooler = address
 	n.pools = pgpool.New("node", func(string) ([]byte, error) { return []byte(address), nil })
 	t.Cleanup(n.pools.Close)
 	return n
 }
 
 func TestSettingsLastBehindAPooler(t *testing.T) {
-	for _, mode := range []string{"session", "transaction"} {
+	for _, mode := range []string{"session", "transaction", "statement"} {
 		t.Run(mode, func(t *testing.T) {
 			l := behindPgBouncer(t, mode, "&timezone=Asia/Tokyo&datestyle=ISO,DMY").start("r", false)
 			for loan := range 3 {
 				if got := ask(t, l, "SELECT '04/03/2027 20:00'::timestamptz::text"); got != "2027-03-04 20:00:00+09" {
 					t.Errorf("loan %d reads the time as %s", loan, got)
 				}
-				if got := ask(t, l, "SHOW search_path"); got != "shop" {
-					t.Errorf("loan %d has lost the pooler's search_path, and has %s", loan, got)
+				if got := ask(t, l, sessionState); got != poolersState {
+					t.Errorf("loan %d has lost the pooler's settings, and has %s", loan, got)
 				}
 			}
 		})
@@ -80,34 +87,184 @@ func TestCancellingReachesTheServerBehindAPooler(t *testing.T) {
 	}
 }
 
-func TestSettingOfATransactionReachesNoOtherBorrowerBehindAPooler(t *testing.T) {
+// asOther runs a text as another client of the pooler, and returns its last value.
+func (n *node) asOther(text string) (value string) {
+	n.t.Helper()
+	conn, err := pgconn.Connect(n.t.Context(), n.pooler)
+	must(n.t, err)
+	defer conn.Close(n.t.Context())
+	results, err := conn.Exec(n.t.Context(), text).ReadAll()
+	must(n.t, err)
+	for _, result := range results {
+		for _, row := range result.Rows {
+			value = string(row[0])
+		}
+	}
+	return value
+}
+
+const (
+	sessionState = `SELECT concat_ws(' ', current_setting('search_path'), current_setting('app.' || 'venue', true), current_user,
+		current_setting('lock_timeout'), nullif(current_setting('app.buyer', true), ''), to_regclass('basket'))`
+	poolersState = "shop arena lab 0"
+)
+
+func TestWhatALoanLeavesReachesNoOtherClientOfAPooler(t *testing.T) {
+	const stored = "CREATE FUNCTION public.enter(key text) RETURNS text LANGUAGE sql AS "
+	for name, c := range map[string]struct{ schema, change, state string }{
+		"transaction": {"", "BEGIN; SET search_path = archive; COMMIT", "archive arena lab 0"},
+		"several":     {"", "SET lock_timeout = 7; SET app.venue = club; SET app.buyer = ann; SET ROLE teller", "shop club teller 7ms ann"},
+		"computed":    {"", "SELECT set_config('app.' || 'venue', 'club', false)", "shop club lab 0"},
+		"reset":       {"", "RESET ALL", `"$user", public  lab 0`},
+		"table":       {"", "CREATE TEMP TABLE basket ()", poolersState + " basket"},
+		"stored":      {stored + "$$SELECT set_config('app.buyer', key, false)$$", "SELECT public.enter('ann')", poolersState + " ann"},
+		"stored name": {stored + "$$SELECT set_config(key, 'ann', false)$$", "SELECT public.enter('app.buyer')", poolersState + " ann"},
+	} {
+		for _, mode := range []string{"session", "transaction"} {
+			t.Run(name+"/"+mode, func(t *testing.T) {
+				n := behindPgBouncer(t, mode, "")
+				if c.schema != "" {
+					migration := n.start("before", true)
+					run(t, migration, c.schema)
+					migration.end()
+					n.pools.Forget(n.fn.Name)
+				}
+				l := n.start("r", false)
+				for loan := range 3 {
+					conn, err := l.Conn(t.Context())
+					must(t, err)
+					run(t, conn, c.change)
+					for _, failing := range []string{"SELECT 1/0", "BEGIN; no statement"} {
+						_, err = conn.ExecContext(t.Context(), failing)
+						mustFail(t, err, "ERROR")
+					}
+					if mode == "transaction" {
+						if got := n.asOther(sessionState); got != poolersState {
+							t.Errorf("during loan %d another client has %q", loan, got)
+						}
+					}
+					if got := ask(t, conn, sessionState); got != c.state {
+						t.Errorf("loan %d has %q", loan, got)
+					}
+					must(t, conn.Close())
+					if got := ask(t, l, sessionState); got != poolersState {
+						t.Errorf("after loan %d the next has %q", loan, got)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestOrdersBesideReportsStayInTheirSchemaBehindAPooler(t *testing.T) {
 	n := behindPgBouncer(t, "transaction", "")
-	n.fn.DatabaseConnections = 3
-	l, other, bug := n.start("r", false), n.start("r", false), testenv.KnownBug(t, "J1022")
-	conn, err := l.Conn(t.Context()) // which holds open the moment between the commit and the cleaning
-	must(t, err)
-	defer conn.Close()
-	run(t, conn, "BEGIN; SET search_path = archive; COMMIT")
-	if ask(t, other, "SHOW search_path") == "archive" {
-		bug.Errorf("another instance has the setting")
+	n.fn.DatabaseConnections = 4
+	n.asOther("CREATE SCHEMA shop CREATE TABLE orders (id int); CREATE SCHEMA archive CREATE TABLE orders (id int)")
+	var instances sync.WaitGroup
+	for instance := range 4 {
+		l := n.start("r", false)
+		instances.Go(func() {
+			for i := range 50 {
+				if instance > 0 {
+					run(t, l, "INSERT INTO orders VALUES ($1)", i)
+					continue
+				}
+				tx, err := l.Begin()
+				must(t, err)
+				run(t, tx, "SET search_path = archive")
+				must(t, tx.Commit())
+			}
+		})
+	}
+	instances.Wait()
+	if got := n.asOther("SELECT count(*) FROM shop.orders"); got != "150" {
+		t.Errorf("%s of 150 orders are in their table", got)
 	}
 }
 
 func TestSettingThatAnotherClientOfAPoolerHasResetStaysReset(t *testing.T) {
 	n := behindPgBouncer(t, "transaction", "")
-	n.fn.DatabaseConnections = 3
-	l, bug := n.start("r", false), testenv.KnownBug(t, "J1308")
-	other, err := n.start("another", false).Conn(t.Context())
-	must(t, err)
-	defer other.Close()
-	run(t, other, "SET search_path = archive")
-	first, err := l.Conn(t.Context())
-	must(t, err)
-	must(t, first.PingContext(t.Context())) // for which the node opens a session
-	run(t, other, "SET search_path = shop")
-	must(t, first.Close())
-	n.await(1, "state = 'idle' AND query LIKE 'SELECT set_config%'")
-	if ask(t, l, "SHOW search_path") == "archive" {
-		bug.Errorf("the node has brought it back")
+	l := n.start("r", false)
+	for _, own := range []string{"SELECT 1", "SET lock_timeout = 7; SELECT 1", "SET lock_timeout = 7; SELECT 1"} {
+		n.asOther("SET search_path = archive")
+		run(t, l, own)
+		for n.asOther("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' AND state <> 'idle'") != "1" {
+			time.Sleep(5 * time.Millisecond)
+		}
+		n.onEverySession("SET search_path = shop")
+		for range 2 {
+			if got := ask(t, l, "SHOW search_path"); got != "shop" {
+				t.Fatalf("after %q the node has brought back %s", own, got)
+			}
+		}
+	}
+}
+
+// onEverySession has open transactions take more of the pooler's sessions than a test has made it open.
+func (n *node) onEverySession(text string) {
+	for range 4 {
+		conn, err := pgconn.Connect(n.t.Context(), n.pooler)
+		must(n.t, err)
+		defer conn.Close(n.t.Context())
+		must(n.t, conn.Exec(n.t.Context(), "BEGIN;"+text).Close())
+		defer func() { must(n.t, conn.Exec(n.t.Context(), "COMMIT").Close()) }()
+	}
+}
+
+func TestConnWithSettingsDoesAllThatPgxDoesBehindAPooler(t *testing.T) {
+	for _, mode := range []string{"session", "transaction"} {
+		t.Run(mode, func(t *testing.T) {
+			n, ctx := behindPgBouncer(t, mode, ""), t.Context()
+			pool, err := OpenPool(n.start("r", false).name, func(c *pgxpool.Config) {
+				c.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+					_, err := conn.Exec(ctx, "SET search_path = public")
+					return err
+				}
+			})
+			must(t, err)
+			defer pool.Close()
+			_, err = pool.Exec(ctx, "CREATE TABLE seats (seat text UNIQUE DEFERRABLE INITIALLY DEFERRED)")
+			must(t, err)
+			var before, after, count int
+			must(t, pool.QueryRow(ctx, "SELECT pg_backend_pid()").Scan(&before))
+			conn, err := pool.Acquire(ctx)
+			must(t, err)
+			defer conn.Release()
+			exec := func(text string, arguments ...any) error { _, err := conn.Exec(ctx, text, arguments...); return err }
+			copyIn := func(table, rows string) error {
+				_, err := conn.Conn().PgConn().CopyFrom(ctx, strings.NewReader(rows), "COPY "+table+" FROM STDIN")
+				return err
+			}
+			const insert = "INSERT INTO seats VALUES (left($1, 20))"
+			for _, way := range []pgx.QueryExecMode{pgx.QueryExecModeCacheDescribe, pgx.QueryExecModeDescribeExec, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
+				must(t, exec(insert, way, way.String()+strings.Repeat(" ", 200_000)))
+			}
+			must(t, exec("VACUUM seats"))
+			must(t, copyIn("seats", "a\nb\n"))
+			mustFail(t, copyIn("seats", "c\na\n"), "duplicate")
+			mustFail(t, copyIn("nowhere", strings.Repeat("c\n", 200_000)), "does not exist")
+			var copied strings.Builder
+			_, err = conn.Conn().PgConn().CopyTo(ctx, &copied, "COPY (SELECT count(*) FROM seats) TO STDOUT")
+			must(t, err)
+			batch := &pgx.Batch{}
+			batch.Queue(insert, "d")
+			batch.Queue(insert, "e")
+			must(t, conn.SendBatch(ctx, batch).Close())
+			mustFail(t, exec("BEGIN; SELECT 1/0; COMMIT"), "division")
+			mustFail(t, exec(insert, "f"), "aborted")
+			for _, text := range []string{"ROLLBACK", "BEGIN", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "DELETE FROM seats", "ROLLBACK"} {
+				must(t, exec(text))
+			}
+			must(t, conn.QueryRow(ctx, "SELECT pg_backend_pid(), count(*) FROM seats").Scan(&after, &count))
+			if seen := n.asOther("SELECT count(*) FROM public.seats"); count != 8 || seen != "8" || copied.String() != "6\n" || after != before {
+				t.Errorf("it has %d of 8 rows, another client sees %s, it copied %q of 6, and its session went from %d to %d", count, seen, &copied, before, after)
+			}
+			if mode == "session" {
+				must(t, exec("LISTEN news"))
+				n.asOther("NOTIFY news")
+				_, err = conn.Conn().WaitForNotification(ctx)
+				must(t, err)
+			}
+		})
 	}
 }

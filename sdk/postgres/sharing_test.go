@@ -3,12 +3,11 @@
 package postgres
 
 import (
+	"database/sql"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestQueriesBesideTransactionsDoNotDeadlock(t *testing.T) {
@@ -94,17 +93,75 @@ func TestASessionThatEndedWhileIdleIsReplaced(t *testing.T) {
 }
 
 func TestBorrowersWithOpenRowsCanEachAskASecondQuestion(t *testing.T) {
-	n, bug := newNode(t, 2), testenv.KnownBug(t, "T4")
+	n, ctx := newNode(t, 3), t.Context()
 	n.fn.Timeout = 30 * time.Second
-	first, second := n.start("r", false), n.start("r", false)
-	must(t, first.Ping())
-	rows, err := first.Query("SELECT generate_series(1, 2)")
+	const text = "SELECT generate_series(1, $1::int)"
+	type rows interface {
+		Next() bool
+		Scan(...any) error
+		Err() error
+	}
+	lives := []*life{n.start("r", false), n.start("r", false), n.start("r", false)}
+	prepared, err := lives[1].Prepare(text)
 	must(t, err)
-	defer rows.Close()
-	if others, err := second.Query("SELECT generate_series(1, 2)"); err == nil { // which should have had to wait
-		defer others.Close()
+	pool, err := OpenPool(lives[2].name)
+	must(t, err)
+	counts, open := []int{50_000, 2, 50_000}, make([]rows, 3)
+	open[0], err = lives[0].Query(text, counts[0])
+	must(t, err)
+	open[1], err = prepared.Query(counts[1])
+	must(t, err)
+	open[2], err = pool.Query(ctx, text, counts[2])
+	must(t, err)
+	for i, l := range lives {
+		ask(t, l, "SELECT 1")
+		read := 0
+		for got := 0; open[i].Next(); {
+			read++
+			if must(t, open[i].Scan(&got)); got != read {
+				t.Fatalf("row %d is %d", read, got)
+			}
+		}
+		if must(t, open[i].Err()); read != counts[i] {
+			t.Errorf("%d of %d rows arrived", read, counts[i])
+		}
 	}
-	if err := first.QueryRow("SELECT 1").Scan(new(int)); err != nil {
-		bug.Errorf("%v", err)
+	pool.Close()
+}
+
+func TestConnKeepsItsSessionThoughItsRowsAreOpenBesideAnotherStatement(t *testing.T) {
+	l := newNode(t, 2).start("r", false)
+	conn, err := l.Conn(t.Context())
+	must(t, err)
+	defer conn.Close()
+	run(t, conn, "SET lock_timeout = 77")
+	prepared, err := conn.PrepareContext(t.Context(), "SELECT 1")
+	must(t, err)
+	for _, query := range []func() (*sql.Rows, error){
+		func() (*sql.Rows, error) { return conn.QueryContext(t.Context(), "SELECT 1") },
+		func() (*sql.Rows, error) { return prepared.Query() },
+	} {
+		rows, err := query()
+		must(t, err)
+		ask(t, l, "SELECT 1")
+		if must(t, rows.Close()); ask(t, conn, "SHOW lock_timeout") != "77ms" {
+			t.Error("it has lost its setting")
+		}
 	}
+}
+
+func TestQueriesBesideConnsDoNotDeadlock(t *testing.T) {
+	n := newNode(t, 3)
+	var instances sync.WaitGroup
+	for range 6 {
+		l := n.start("r", false)
+		instances.Go(func() {
+			conn, err := l.Conn(t.Context())
+			must(t, err)
+			defer conn.Close()
+			run(t, conn, "SELECT pg_sleep(0.3)")
+			ask(t, l, "SELECT 1")
+		})
+	}
+	instances.Wait()
 }

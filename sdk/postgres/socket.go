@@ -51,11 +51,15 @@ type socket struct {
 	lifespan lifespan
 	ctx      context.Context // of its calls; ends at Close
 	cancel   context.CancelFunc
+	lastText string // of pgx's latest query; only its caller uses it
 
 	mu        sync.Mutex
 	changed   sync.Cond
 	greeted   bool
-	loan      uint32   // 0 while it holds no session
+	loan      uint32       // 0 while it holds no session
+	borrower  abi.Borrower // of that loan
+	keeps     bool         // the next loan is for a transaction or a Conn
+	rows      openRows
 	open      abi.Step // of the open calls together
 	unread    []byte
 	read      abi.Stream
@@ -79,6 +83,10 @@ func (s *socket) Write(message []byte) (written int, err error) {
 	if bytes.Equal(message, terminateMessage) {
 		return len(message), s.Close()
 	}
+	request, goroutine := host.Borrower()
+	if s.needsLoan() {
+		s.hurryOthers(request)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.greeted { // the start-up message, for which the node has one of its own
@@ -86,6 +94,7 @@ func (s *socket) Write(message []byte) (written int, err error) {
 		s.start(abi.Greet, nil)
 		return len(message), nil
 	}
+	s.rows.sent(message)
 	for piece := range slices.Chunk(message, abi.MaxSessionBytes) {
 		for s.open&abi.Send != 0 && s.interrupted() == nil {
 			s.changed.Wait()
@@ -100,6 +109,7 @@ func (s *socket) Write(message []byte) (written int, err error) {
 		steps := abi.Send
 		if s.loan == 0 {
 			s.loan, steps = lastLoan.Add(1), steps|abi.Borrow
+			s.borrower, s.keeps = abi.NewBorrower(request, goroutine, s.keeps), false
 		}
 		// A later piece may wait until the server's answers so far are read, so it must not hold the Receive.
 		if len(piece) == len(message) && getsAnswer(message) && s.open&abi.Receive == 0 && len(s.unread) == 0 {
@@ -108,6 +118,19 @@ func (s *socket) Write(message []byte) (written int, err error) {
 		s.start(steps, piece)
 	}
 	return written, nil
+}
+
+func (s *socket) needsLoan() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.loan == 0
+}
+
+// willKeep is for a statement of a transaction or a Conn.
+func (s *socket) willKeep() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keeps = s.loan == 0
 }
 
 // getsAnswer reports whether the server is sure to answer these messages with no
@@ -156,7 +179,7 @@ func (s *socket) start(steps abi.Step, data []byte) {
 	call := abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data}
 	if steps&abi.Borrow != 0 {
 		call.LifetimeMillis, call.IdleMillis = s.lifespan.millis()
-		call.Borrower = host.Borrower()
+		call.Borrower = s.borrower
 	}
 	payload := abi.AppendSessionCall(nil, call)
 	s.open |= steps
@@ -170,10 +193,14 @@ func (s *socket) start(steps abi.Step, data []byte) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.open &^= steps
-		if s.err == nil && len(answer) > 0 { // then nothing is unread, or it would not have been asked for
+		if s.err == nil && len(s.unread) == 0 {
 			s.unread = answer
+		} else if s.err == nil {
+			s.unread = append(s.unread, answer...)
 		}
 		s.err = cmp.Or(s.err, err)
+		s.rows.received(answer)
+		s.readAhead()
 		s.changed.Broadcast()
 	}()
 }
@@ -233,6 +260,7 @@ func (s *socket) callGiveBack(loan uint32) (leftALock bool) {
 // Close has the node cancel a running statement, and roll back a transaction.
 func (s *socket) Close() error {
 	s.cancel()
+	s.endRows()
 	_ = s.SetDeadline(time.Time{}) // stops the timer, and wakes Read and Write
 	s.mu.Lock()
 	defer s.mu.Unlock()

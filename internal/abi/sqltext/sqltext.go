@@ -16,7 +16,7 @@ func pattern(text string) func() *regexp.Regexp {
 
 var (
 	// inert matches a comment, a quoted string or name, or the opening of a string between dollars.
-	inert   = pattern(`(?s)--[^\n]*|/\*.*?\*/|\be'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|\$(?:[a-z_]\w*)?\$`)
+	inert   = pattern(`(?s)--[^\n]*|/\*.*?(?:\*/|$)|\be'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|\$(?:[a-z_]\w*)?\$`)
 	doBlock = pattern(`(^|;)\s*do\s*(language\s+\w+\s*)?$`)
 	locking = pattern(`\bpg_(?:try_)?advisory_(un)?lock(?:_shared|_all)? ?\(`)
 	lasting = pattern(`^(set|listen|prepare|begin|start transaction)\b|^declare .* with hold for\b` +

@@ -15,7 +15,7 @@ func call(context.Context, Service, string, []byte) ([]byte, error) {
 func Initialising() bool { return false }
 
 // Borrower is always 0 outside forktree.
-func Borrower() uint32 { return 0 }
+func Borrower() (request uint32, goroutine uint64) { return 0, 0 }
 
 // GiveBack does nothing outside forktree.
 func GiveBack(uint32) {}

@@ -45,8 +45,10 @@ var (
 	lastCall  uint32
 )
 
-// Borrower is the same for the goroutines of one request, and differs between requests that are open together.
-func Borrower() uint32 { return uint32(goruntime.Group()) }
+// Borrower names the caller. request is the same for the goroutines of one, and differs between those that are open together.
+func Borrower() (request uint32, goroutine uint64) {
+	return uint32(goruntime.Group()), goruntime.GoroutineID()
+}
 
 // OpenCalls counts the calls that the node has not replied to.
 func OpenCalls() int { return len(openCalls) }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/sqltext"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
@@ -133,7 +134,9 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 		return err
 	}
 	span := lifespan{time.Duration(call.LifetimeMillis) * time.Millisecond, time.Duration(call.IdleMillis) * time.Millisecond}
-	wish := claim{borrower: borrower{number: call.Borrower}, transaction: beginsTransaction(call.Data), lifespan: span}
+	first := firstCommand(call.Data)
+	wish := claim{borrower: borrower{number: call.Borrower.Request()}, transaction: first == sqltext.Begin, lifespan: span}
+	wish.goroutine, wish.keeps = call.Borrower.Goroutine(), call.Borrower.Keeps() && first != sqltext.Listen
 	s, err := c.borrow(ctx, pool, wish)
 	if err != nil {
 		return err
@@ -145,7 +148,7 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 		return errNoLoan
 	}
 	abandoned := time.AfterFunc(math.MaxInt64, func() { c.End(call.Loan) })
-	c.loans[call.Loan] = &loan{pool: pool, slot: s, conn: s.session.Conn(), abandoned: abandoned}
+	c.loans[call.Loan] = &loan{pool: pool, slot: s, conn: s.session.Conn(), abandoned: abandoned, escort: newEscort(s.session)}
 	return nil
 }
 

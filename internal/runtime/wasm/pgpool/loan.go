@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,7 @@ type loan struct {
 	sent      sentStream
 	receiveMu sync.Mutex
 	received  receivedStream
-	guard     localGuard // follows the server only if the session needs one
+	escort    *escort
 }
 
 var buffers = sync.Pool{New: func() any { return new([abi.MaxSessionBytes]byte) }}
@@ -59,7 +60,7 @@ func (l *loan) send(data []byte) error {
 	l.sendMu.Lock()
 	defer l.sendMu.Unlock()
 	l.sent.follow(data)
-	_, err := l.conn.Write(data)
+	_, err := l.conn.Write(l.escort.outbound(data))
 	return err
 }
 
@@ -73,32 +74,35 @@ func (l *loan) receive() ([]byte, error) {
 		if n == 0 {
 			return nil, err
 		}
-		data := buffer[:n] // an error will come again
-		if l.slot.session.localGuard != nil {
-			if data, err = l.guard.filter(data); err != nil {
+		data, owed := l.escort.inbound(buffer[:n]) // an error will come again
+		if owed {
+			if err := l.send(nil); err != nil {
 				return nil, err
 			}
 		}
 		if len(data) > 0 {
 			l.received.follow(data)
-			return bytes.Clone(data), l.limitTransaction()
+			return bytes.Clone(data), nil
 		}
 	}
 }
 
-// limitTransaction tells the server of the limit when a new transaction first falls idle. Nobody waits
-// for the answer, which is read with that of the guest's next statement. It needs receiveMu.
-func (l *loan) limitTransaction() error {
-	if !l.guard.due || l.received.status != inGoodTx || !l.sendMu.TryLock() {
+// awaitQuiet drops the answers that are outstanding. No call may be open.
+func (l *loan) awaitQuiet(limit time.Duration) error {
+	if l.escort.isQuiet() {
 		return nil
 	}
-	defer l.sendMu.Unlock()
-	if conditionAfter(l.sent, l.received) != inTransaction {
-		return nil
+	buffer := buffers.Get().(*[abi.MaxSessionBytes]byte)
+	defer buffers.Put(buffer)
+	_ = l.conn.SetReadDeadline(time.Now().Add(limit)) // fails only when closed, and then so does Read
+	for !l.escort.isQuiet() {
+		n, err := l.conn.Read(buffer[:])
+		if n == 0 {
+			return err
+		}
+		l.escort.inbound(buffer[:n])
 	}
-	l.guard.sent()
-	_, err := l.conn.Write(l.slot.session.localGuard)
-	return err
+	return l.conn.SetReadDeadline(time.Time{})
 }
 
 // endsIfIdle reports whether the node's limit on an idle transaction applies.
@@ -125,7 +129,11 @@ func (l *loan) held() string {
 	case inTransaction:
 		return "a transaction"
 	}
-	what, err := l.slot.session.holdings()
+	var what string
+	err := l.awaitQuiet(tidyTimeout)
+	if err == nil {
+		what, err = l.slot.session.holdings()
+	}
 	if err != nil {
 		l.broken.Store(true)
 		return "a Conn"
@@ -142,11 +150,28 @@ func (l *loan) end() {
 		l.calls.Wait()
 		l.abandoned.Stop()
 		left := conditionAfter(l.sent, l.received)
-		if l.broken.Load() || l.guard.pending {
+		switch {
+		case left == inDoubt || l.broken.Load() || l.awaitQuiet(tidyTimeout) != nil:
 			left = inDoubt
+			l.cancelBeforeHold()
+		case l.escort.held:
+			left = inTransaction
 		}
-		l.pool.recycle(l.slot, left)
+		l.pool.recycle(l.slot, left, l.escort.traces)
 	}()
+}
+
+// cancelBeforeHold lets a hold that waits behind the guest's statement begin. If the connection
+// closed between the two, PgBouncer would take the session for free, and lend it on.
+func (l *loan) cancelBeforeHold() {
+	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
+	defer cancel()
+	for l.escort.began && ctx.Err() == nil && !l.escort.isQuiet() {
+		_ = l.slot.session.CancelRequest(ctx) // closing the session tries again
+		if !errors.Is(l.awaitQuiet(tidyTimeout/20), os.ErrDeadlineExceeded) {
+			return
+		}
+	}
 }
 
 const mayHaveRun = "the statement may or may not have run"

@@ -19,6 +19,7 @@ type pool struct {
 	database    string
 	application string // as the server lists the connections
 	secret      func(name string) ([]byte, error)
+	habits      habits
 
 	mu       sync.Mutex
 	slots    slots
@@ -44,6 +45,7 @@ func (w *waiter) outcome(err error) (*slot, error) {
 // borrow returns a slot with a clean session. It waits for a limited time, which
 // ends any deadlock that slots has not prevented.
 func (p *pool) borrow(ctx context.Context, c claim, limit time.Duration) (*slot, error) {
+	c.keepsFor = limit / 2
 	w := &waiter{claim: c, ready: make(chan error, 1)}
 	p.change(func() { p.waiters = append(p.waiters, w) })
 	if len(w.ready) > 0 { // as is usual, and then no timer is needed
@@ -54,6 +56,7 @@ func (p *pool) borrow(ctx context.Context, c claim, limit time.Duration) (*slot,
 	defer context.AfterFunc(c.borrower.client.ctx, giveUp)()
 	impatience := time.AfterFunc(patience, func() { p.change(func() { w.impatient = true }) })
 	defer impatience.Stop()
+	defer time.AfterFunc(c.keepsFor, func() { p.change(func() {}) }).Stop()
 	wait, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	select {
@@ -149,7 +152,7 @@ func (p *pool) makeReady(s *slot, c claim, wasIdle time.Duration, inherited bool
 		old.close(false)
 	}
 	if err == nil {
-		s.session, err = connect(p.database, string(address), p.application, c.tenant.idleLimit)
+		s.session, err = connect(p.database, string(address), p.application, c.tenant.idleLimit, pooler{habits: &p.habits})
 	}
 	p.change(func() {
 		if err != nil {
@@ -180,8 +183,8 @@ func (p *pool) giveBack(s *slot) {
 }
 
 // recycle cleans or closes a disowned slot's session, after which the slot can be lent again.
-func (p *pool) recycle(s *slot, left condition) {
-	if left == inDoubt || s.session.clean(left == inTransaction) != nil {
+func (p *pool) recycle(s *slot, left condition, traces loanTraces) {
+	if left == inDoubt || s.session.clean(left == inTransaction, traces) != nil {
 		p.discard(s, true)
 	} else {
 		p.rest(s)

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/sqltext"
 )
 
 // A sentStream follows what a guest says to the server.
@@ -19,16 +20,19 @@ type sentStream struct {
 
 func (s *sentStream) follow(data []byte) {
 	s.Scan(data, func(kind, _ byte) {
-		switch kind {
-		case 'Q', 'S', 'F': // Query, Sync, FunctionCall
+		if endsTurn(kind) {
 			s.asked++
 			s.unended = false
-		case 'd', 'c', 'f': // the parts of a COPY, which its Query covers
-		default:
+		} else if !isCopyPart(kind) { // which its Query covers
 			s.unended = true
 		}
 	})
 }
+
+// endsTurn is so of Query, Sync and FunctionCall.
+func endsTurn(kind byte) bool { return kind == 'Q' || kind == 'S' || kind == 'F' }
+
+func isCopyPart(kind byte) bool { return kind == 'd' || kind == 'c' || kind == 'f' }
 
 // A receivedStream follows what the server says to a guest.
 type receivedStream struct {
@@ -59,9 +63,14 @@ func conditionAfter(sent sentStream, received receivedStream) condition {
 	}
 }
 
-func beginsTransaction(data []byte) bool {
-	const begin, text = "begin", abi.MessageHeaderBytes
-	return len(data) > text+len(begin) && data[0] == 'Q' && bytes.EqualFold(data[text:text+len(begin)], []byte(begin))
+// firstCommand looks only at a Query, which is how pgx sends a statement with no arguments.
+func firstCommand(data []byte) sqltext.Command {
+	if bytes.HasPrefix(data, []byte("Q")) {
+		if found := sqltext.Commands(string(field(data, 0))); len(found) > 0 {
+			return found[0]
+		}
+	}
+	return sqltext.Other
 }
 
 // ping is the statement with which pgx checks a connection.

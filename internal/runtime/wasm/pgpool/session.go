@@ -1,7 +1,6 @@
 package pgpool
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/x509"
@@ -10,7 +9,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -29,8 +27,15 @@ const (
 	// maxMessageBytes bounds the answers to the node's own statements.
 	maxMessageBytes = 1 << 20
 	// A session's status, as PostgreSQL reports it.
-	outsideTx, inGoodTx = 'I', 'T'
+	outsideTx = 'I'
+
+	idleSetting = "idle_in_transaction_session_timeout"
+	// windowBytes bounds a socket's buffer. TCP tells the server of room only once a good part of that is free, and with
+	// a large one a guest that reads slowly would pass for a frozen node.
+	windowBytes = 128 << 10
 )
+
+var errStrangeAnswer = errors.New("the server's answer is not PostgreSQL's")
 
 // A session is one connection to a database.
 type session struct {
@@ -46,11 +51,9 @@ type session struct {
 	// off would otherwise hold its locks until TCP noticed. It is empty behind a pooler,
 	// where the setting could stay on a session that other clients get.
 	guard string
-	// localGuard is the message that does so there, for one transaction at a time.
-	localGuard []byte
-	// settings are statements that bring back those with which the session was opened. Behind a pooler,
-	// which applies an address's and its own by SET, DISCARD ALL does not. Elsewhere there are none.
-	settings string
+	// localLimits are statements that do so for one transaction, and limit the wait for a node that reads nothing.
+	localLimits string
+	pooler      *pooler // nil if there is none
 }
 
 // reportedParameters are those that a server announces and a driver may rely on.
@@ -60,7 +63,7 @@ var reportedParameters = []string{
 }
 
 // connect opens a session. Its errors hold nothing of the address.
-func connect(database, address, application string, idleLimit time.Duration) (*session, error) {
+func connect(database, address, application string, idleLimit time.Duration, through pooler) (*session, error) {
 	// Unlike pgconn's parser, this one keeps options such as pool_max_conns from the server.
 	parsed, err := pgxpool.ParseConfig(address)
 	if unread, ok := errors.AsType[*os.PathError](err); ok {
@@ -83,21 +86,28 @@ func connect(database, address, application string, idleLimit time.Duration) (*s
 		if err != nil {
 			return nil, err
 		}
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetReadBuffer(windowBytes) // fails only when closed
+		}
 		return rawio.Wrap(conn.(rawio.Socket)), nil
 	}
 	s := &session{address: address, opened: time.Now(), lifespan: lifespan{parsed.MaxConnLifetime, parsed.MaxConnIdleTime}}
 	s.execMode = parsed.ConnConfig.DefaultQueryExecMode
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		s.PgConn = conn
-		return s.setUp(ctx, idleLimit)
+		return s.setUp(ctx, idleLimit, through)
 	}
-	if _, err := pgconn.ConnectConfig(context.Background(), config); err != nil {
+	if _, err = pgconn.ConnectConfig(context.Background(), config); errors.Is(err, errNoTransactions) {
+		through.noTransactions = true
+		_, err = pgconn.ConnectConfig(context.Background(), config)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("cannot connect to %s: %s; check the database, and the secret of that name", database, withoutAddress(err))
 	}
 	return s, nil
 }
 
-func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
+func (s *session) setUp(ctx context.Context, idleLimit time.Duration, through pooler) error {
 	s.greeting, _ = new(pgproto3.AuthenticationOk).Encode(nil) // only a message of a gigabyte fails
 	for _, name := range reportedParameters {
 		if value := s.ParameterStatus(name); value != "" {
@@ -111,30 +121,30 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
-	const setting = "idle_in_transaction_session_timeout"
 	millis := min(idleLimit.Milliseconds(), 1<<31-1)
 	// A pooler gives its client a process id of its own making.
-	const query = `SELECT direct, unset, CASE WHEN direct AND unset THEN set_config('%[2]s', '%[3]d', false) END
+	const query = `SELECT direct, unset, inet_client_addr() IS NOT NULL AND current_setting('tcp_user_timeout', true) = '0',
+		CASE WHEN direct AND unset THEN set_config('%[2]s', '%[3]d', false) END
 		FROM (SELECT pg_backend_pid() = %[1]d AS direct, current_setting('%[2]s') = '0' AS unset OFFSET 0) AS facts`
-	facts := s.ExecParams(ctx, fmt.Sprintf(query, s.PID(), setting, millis), nil, nil, nil, nil).Read()
-	if facts.Err != nil || len(facts.Rows) != 1 || len(facts.Rows[0]) < 2 {
-		return cmp.Or(facts.Err, io.ErrUnexpectedEOF)
+	facts := s.ExecParams(ctx, fmt.Sprintf(query, s.PID(), idleSetting, millis), nil, nil, nil, nil).Read()
+	if facts.Err != nil || len(facts.Rows) != 1 || len(facts.Rows[0]) < 3 {
+		return cmp.Or(facts.Err, errStrangeAnswer)
 	}
 	direct := string(facts.Rows[0][0]) == "t"
-	if s.limited = string(facts.Rows[0][1]) == "t"; s.limited && direct {
-		s.guard = fmt.Sprintf("SET %s = %d", setting, millis)
-	} else if s.limited {
-		s.localGuard, _ = (&pgproto3.Query{String: fmt.Sprintf("SET LOCAL %s = %d", setting, millis)}).Encode(nil)
+	if s.limited, s.localLimits = string(facts.Rows[0][1]) == "t", ""; s.limited {
+		s.localLimits = fmt.Sprintf("SET LOCAL %s = %d", idleSetting, millis)
+		if string(facts.Rows[0][2]) == "t" {
+			s.localLimits += fmt.Sprintf("; SET LOCAL tcp_user_timeout = %d", millis)
+		}
+		if direct {
+			s.guard = fmt.Sprintf("SET %s = %d", idleSetting, millis)
+		}
 	}
 	if !direct {
-		const query = `SELECT format('SELECT set_config(%L, %L, false);', name, setting) FROM (
-			SELECT name, setting FROM pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%'
-			UNION ALL SELECT 'role', current_setting('role')) AS settings`
-		found := s.ExecParams(ctx, query, nil, nil, nil, nil).Read()
-		if found.Err != nil {
-			return found.Err
+		s.pooler = &through
+		if err := s.pooler.meet(ctx, s.PgConn); err != nil {
+			return err
 		}
-		s.settings = string(bytes.Join(slices.Concat(found.Rows...), nil))
 	}
 	return s.handOver(ctx)
 }
@@ -161,14 +171,29 @@ func (s *session) holdings() (string, error) {
 	return string(result.Rows[0][0]), nil
 }
 
-// clean makes a session that is between statements as it was when it was opened,
-// in one round trip.
-func (s *session) clean(inTransaction bool) error {
+// clean makes a session that is between statements as it was before its loan.
+func (s *session) clean(inTransaction bool, traces loanTraces) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
 	defer cancel()
 	// A fresh deadline also undoes the one that ended the loan's calls.
 	_ = s.Conn().SetDeadline(time.Now().Add(tidyTimeout)) // fails only when closed, and then so does Flush
-	statements := []string{"ROLLBACK", "DISCARD ALL", s.settings + s.guard}
+	if s.pooler != nil {
+		err = s.pooler.clean(context.Background(), s.PgConn, inTransaction, traces)
+	} else {
+		err = s.discardAll(inTransaction)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.handOver(ctx); err != nil {
+		return err
+	}
+	return s.Conn().SetDeadline(time.Time{})
+}
+
+// discardAll takes one round trip.
+func (s *session) discardAll(inTransaction bool) error {
+	statements := []string{"ROLLBACK", "DISCARD ALL", s.guard}
 	if !inTransaction {
 		statements = statements[1:]
 	}
@@ -190,10 +215,7 @@ func (s *session) clean(inTransaction bool) error {
 			left--
 		}
 	}
-	if err := s.handOver(ctx); err != nil {
-		return err
-	}
-	return s.Conn().SetDeadline(time.Time{})
+	return nil
 }
 
 func (s *session) alive() bool {

@@ -62,7 +62,7 @@ func TestSessionThatStalledInItsSetUpLeavesAnswersToItsBorrower(t *testing.T) {
 		return socket
 	})
 	socket.stall = true
-	if err := s.setUp(t.Context(), time.Minute); err != nil {
+	if err := s.setUp(t.Context(), time.Minute, pooler{habits: new(habits)}); err != nil {
 		t.Fatal(err)
 	}
 
@@ -92,7 +92,7 @@ func cleanSession(t *testing.T, pooled bool) *session {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(s.setUp(t.Context(), time.Minute), s.clean(false)); err != nil || !s.limited {
+	if err := errors.Join(s.setUp(t.Context(), time.Minute, pooler{habits: new(habits)}), s.clean(false, loanTraces{})); err != nil || !s.limited {
 		t.Fatalf("the set-up ended with %v, and the node's own limit is %v", err, s.limited)
 	}
 	return s
@@ -118,7 +118,7 @@ func TestIdleLimitIsNotLeftOnAPoolersSession(t *testing.T) {
 func lendPooled(t *testing.T, adjust func(*session)) (*pgconn.PgConn, *session) {
 	s := cleanSession(t, true)
 	adjust(s)
-	l := &loan{slot: &slot{session: s}, conn: trickle{s.Conn()}}
+	l := &loan{slot: &slot{session: s}, conn: trickle{s.Conn()}, escort: newEscort(s)}
 	config, _ := pgconn.ParseConfig("")
 	guest, err := pgconn.Construct(&pgconn.HijackedConn{Conn: &loanConn{Conn: s.Conn(), loan: l}, Config: config, TxStatus: outsideTx})
 	if err != nil {
@@ -184,7 +184,7 @@ func TestEachTransactionBehindAPoolerHasTheLimit(t *testing.T) {
 // The node does nothing after the lock is taken, as a frozen one would not.
 func TestFrozenNodeHoldsNoLocksBehindAPooler(t *testing.T) {
 	guest, s := lendPooled(t, func(s *session) {
-		if err := s.setUp(t.Context(), 100*time.Millisecond); err != nil {
+		if err := s.setUp(t.Context(), 100*time.Millisecond, pooler{habits: new(habits)}); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -31,6 +31,9 @@ type slot struct {
 	idleSince time.Time // zero unless idle
 	holder    borrower  // zero unless lent
 	lasting   bool      // its holder may want a second session before it gives this one back
+	goroutine uint32    // of its holder
+	// keptUntil is zero unless it is lent to a transaction or a Conn. One that lasts beyond it, as a leader's does, is not waited for.
+	keptUntil time.Time
 
 	session *session // may be nil, or another tenant's, until it is made ready
 }
@@ -48,6 +51,9 @@ type claim struct {
 	tenant      tenant
 	borrower    borrower // zero if the slot is only to be opened
 	transaction bool     // its first statement begins one
+	goroutine   uint32
+	keeps       bool          // it is for a transaction or a Conn
+	keepsFor    time.Duration // see slot.keptUntil
 	// impatient means that it has waited for about as long as connecting takes.
 	// Until then a busy tenant keeps its idle sessions, or else two releases that
 	// share the traffic would do little but replace each other's.
@@ -80,12 +86,32 @@ func (ss *slots) take(c claim, now time.Time) (s *slot, wasIdle time.Duration, i
 	if lasting && !holds && ss.lastingHolders() >= max(c.tenant.bound-1, 1) {
 		return nil, 0, false
 	}
+	if c.keeps && ss.othersKeepTheRest(c, now) {
+		return nil, 0, false
+	}
 	if s = ss.choose(c, now); s == nil {
 		return nil, 0, false
 	}
 	wasIdle, inherited = now.Sub(s.idleSince), s.tenant != c.tenant
 	s.tenant, s.idleSince, s.holder, s.lasting = c.tenant, time.Time{}, c.borrower, lasting
+	if s.goroutine, s.keptUntil = c.goroutine, (time.Time{}); c.keeps {
+		s.keptUntil = now.Add(c.keepsFor)
+	}
 	return s, wasIdle, inherited
+}
+
+// othersKeepTheRest reports whether other goroutines keep all slots but the last, which any of them may yet need.
+func (ss *slots) othersKeepTheRest(c claim, now time.Time) bool {
+	kept := 0
+	for _, s := range ss.all {
+		if s.holder == c.borrower && s.goroutine == c.goroutine {
+			return false
+		}
+		if s.holder.client != nil && now.Before(s.keptUntil) {
+			kept++
+		}
+	}
+	return kept >= max(c.tenant.bound-1, 1)
 }
 
 func (ss *slots) lastingHolders() int {

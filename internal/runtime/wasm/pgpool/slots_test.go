@@ -67,3 +67,26 @@ func TestRequestsOfOneInstanceDoNotPassForNestedStatements(t *testing.T) {
 		t.Error("a statement beside a transaction was kept from the last slot")
 	}
 }
+
+func TestTheLastSlotIsKeptFromAnotherGoroutinesTransaction(t *testing.T) {
+	var ss slots
+	client := new(Client)
+	take := func(goroutine uint32, keeps bool, after time.Duration) *slot {
+		wish := claim{tenant: tenant{bound: 3}, borrower: borrower{client: client}, goroutine: goroutine, transaction: keeps, keeps: keeps, keepsFor: time.Second}
+		s, _, _ := ss.take(wish, start.Add(after))
+		return s
+	}
+	if take(1, true, 0) == nil || take(2, true, 0) == nil || take(3, true, 0) != nil {
+		t.Fatal("a pool of three should allow two transactions")
+	}
+	for who, claim := range map[string]func() *slot{
+		"a lone statement":                 func() *slot { return take(3, false, 0) },
+		"a holder's second transaction":    func() *slot { return take(2, true, 0) },
+		"one that the others may wait for": func() *slot { return take(3, true, time.Second) },
+	} {
+		s := claim()
+		if ss.remove(s); s == nil {
+			t.Errorf("%s was kept from the last slot", who)
+		}
+	}
+}

@@ -1,0 +1,272 @@
+package pgpool
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/sqltext"
+)
+
+// An escort puts the node's own statements among a guest's, and keeps their answers from it. They leave in the same
+// write as the guest's, so they take no round trip, and run even if the node then freezes. They do two things.
+//
+// Each transaction gets the session's limits as it begins.
+//
+// A pooler may give the server's session to another client whenever no transaction is open. So while a loan may
+// have left something there, an empty transaction of the node's, the hold, fills each gap between the guest's.
+//
+// A turn is the guest's messages up to one that the server answers with ReadyForQuery.
+type escort struct {
+	session *session
+
+	mu sync.Mutex
+
+	out      abi.Stream
+	message  []byte                     // the start of the one that is leaving
+	prepared map[string]sqltext.Command // by the statement's name, but for those of the kind Other
+	unnamed  []byte                     // the guest's last Parse with no name
+	replaced bool                       // a statement of the node's has since dropped that one
+
+	inTurn  bool
+	turn    []sqltext.Command
+	wrapped bool // the turn runs inside the hold
+	inTx    bool // the guest has a transaction; a forecast while answers are outstanding
+	unbound bool // that transaction may lack the limits
+	began   bool // a BEGIN of the node's followed the last turn
+	held    bool // and began the hold; a forecast likewise
+	listens bool
+	owed    bool // the commit of a wrapped turn is due
+
+	traces loanTraces
+
+	in      abi.Stream
+	replies []reply // outstanding, oldest first; a few for each turn that the sockets' buffers hold
+	kind    byte    // of the message that is arriving
+	hidden  bool    // from the guest
+	row     []byte
+}
+
+func newEscort(s *session) *escort {
+	return &escort{session: s, prepared: map[string]sqltext.Command{}}
+}
+
+// A reply is the server's answer to a turn, or to a statement of the node's.
+type reply int
+
+const (
+	toGuest    reply = iota
+	toWrapped        // the guest's, but for its ReadyForQuery
+	toCommit         // of a wrapped turn, which supplies that
+	toNode           // a Query
+	toBaseline       // likewise
+	toRelease        // which ends with CommandComplete
+	toParse          // which ends with ParseComplete
+)
+
+// mostPrepared bounds escort.prepared.
+const mostPrepared = 256
+
+func encode(messages ...pgproto3.FrontendMessage) (encoded []byte) {
+	for _, message := range messages {
+		encoded, _ = message.Encode(encoded) // only a message of a gigabyte fails
+	}
+	return encoded
+}
+
+func query(text string) []byte { return encode(&pgproto3.Query{String: text}) }
+
+var (
+	// A Conn may be idle for as long as it likes, and the hold has no lock or snapshot.
+	hold = query("BEGIN; SET LOCAL " + idleSetting + " = 0")
+	// The release has no Sync, so the pooler never hears that the session is free.
+	release = encode(&pgproto3.Parse{Query: "COMMIT"}, &pgproto3.Bind{}, &pgproto3.Execute{})
+)
+
+// outbound takes bytes from the guest, and returns those for the server.
+func (e *escort) outbound(data []byte) (out []byte) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	out = e.payCommit(make([]byte, 0, len(data)))
+	for len(data) > 0 {
+		if !e.inTurn && !e.out.InMessage() && !isCopyPart(data[0]) {
+			out = e.beginTurn(out, data)
+		}
+		piece := data[:min(len(data), e.out.Expected())]
+		out, data = append(out, piece...), data[len(piece):]
+		e.message = append(e.message, piece[:min(len(piece), maxMessageBytes-len(e.message))]...)
+		e.out.Scan(piece, func(kind, _ byte) {
+			if e.read(kind); endsTurn(kind) {
+				out = e.endTurn(out)
+			}
+			out, e.message = e.payCommit(out), e.message[:0]
+		})
+	}
+	return out
+}
+
+func (e *escort) add(out, statement []byte, r reply) []byte {
+	e.replies, e.replaced = append(e.replies, r), r != toParse
+	return append(out, statement...)
+}
+
+func (e *escort) beginTurn(out, data []byte) []byte {
+	if look := e.traces.begin(e.session); look != "" {
+		out, e.held = e.add(out, query("BEGIN; "+look), toBaseline), true
+	}
+	// PgBouncer loses count of what follows a COPY, so no hold can.
+	e.inTurn, e.wrapped = true, e.held && isLoneCopy(data)
+	if e.wrapped {
+		out = e.add(out, query(e.session.localLimits), toNode)
+	} else if e.held {
+		out = e.add(out, release, toRelease)
+	}
+	if e.held = false; e.replaced && e.unnamed != nil && data[0] == 'B' && len(field(data, 1)) == 0 {
+		out = e.add(out, e.unnamed, toParse)
+	}
+	return out
+}
+
+func isLoneCopy(data []byte) bool {
+	return data[0] == 'Q' && slices.Equal(sqltext.Commands(string(field(data, 0))), []sqltext.Command{sqltext.Copy})
+}
+
+// field returns one of the strings with which a message begins, or as much of it as there is.
+func field(message []byte, index int) (found []byte) {
+	rest := message[min(len(message), abi.MessageHeaderBytes):]
+	for range index + 1 {
+		found, rest, _ = bytes.Cut(rest, []byte{0})
+	}
+	return found
+}
+
+// read notes what the message that has just left will do.
+func (e *escort) read(kind byte) {
+	whole := len(e.message) < maxMessageBytes
+	switch kind {
+	case 'Q':
+		text := string(field(e.message, 0))
+		e.traces.read(e.session, text, whole)
+		e.turn, e.unnamed = append(e.turn, sqltext.Commands(text)...), nil
+	case 'P':
+		name, text := string(field(e.message, 0)), string(field(e.message, 1))
+		e.traces.read(e.session, text, whole)
+		delete(e.prepared, name)
+		if found := sqltext.Commands(text); len(found) > 0 && found[0] != sqltext.Other && len(e.prepared) < mostPrepared {
+			e.prepared[name] = found[0]
+		}
+		if name == "" {
+			if e.unnamed, e.replaced = nil, false; whole {
+				e.unnamed = bytes.Clone(e.message)
+			}
+		}
+	case 'B':
+		if command := e.prepared[string(field(e.message, 1))]; command != sqltext.Other {
+			e.turn = append(slices.DeleteFunc(e.turn, func(c sqltext.Command) bool { return c == command }), command)
+		}
+	}
+}
+
+func (e *escort) endTurn(out []byte) []byte {
+	turn := e.turn
+	if e.inTurn, e.turn = false, nil; e.wrapped {
+		e.replies = append(e.replies, toWrapped)
+		return out
+	}
+	e.replies = append(e.replies, toGuest)
+	// Several statements may fail before the one that begins a transaction.
+	mayFallShort := len(turn) > 1 && (!e.inTx || slices.Contains(turn, sqltext.End))
+	for _, command := range turn {
+		e.inTx = command == sqltext.Begin || e.inTx && command != sqltext.End
+		e.unbound = e.unbound || command == sqltext.Begin || command == sqltext.Reset
+		e.listens = e.listens || command == sqltext.Listen
+	}
+	if e.began = false; slices.Contains(turn, sqltext.Copy) {
+		return out
+	}
+	if e.began = (!e.inTx || mayFallShort) && e.traces.any && !e.listens; e.began {
+		if e.held = !e.inTx; e.held {
+			return e.add(out, hold, toNode)
+		}
+		out = e.add(out, query("BEGIN"), toNode) // which does nothing within the guest's transaction
+	}
+	if e.inTx && e.unbound && e.session.localLimits != "" {
+		out, e.unbound = e.add(out, query(e.session.localLimits), toNode), false
+	}
+	return out
+}
+
+func (e *escort) payCommit(out []byte) []byte {
+	if !e.owed || e.out.InMessage() {
+		return out
+	}
+	e.owed, e.began, e.held = false, true, true
+	return e.add(e.add(out, query("COMMIT"), toCommit), hold, toNode)
+}
+
+// inbound takes bytes from the server, and returns those for the guest in their place. With owed, outbound has something to send.
+func (e *escort) inbound(data []byte) (forGuest []byte, owed bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for forGuest = data[:0]; len(data) > 0; {
+		if !e.in.InMessage() {
+			e.kind, e.hidden = data[0], len(e.replies) > 0 && e.replies[0].hides(data[0])
+		}
+		piece := data[:min(len(data), e.in.Expected())]
+		if e.hidden && e.kind == 'D' && len(e.row) < maxMessageBytes {
+			e.row = append(e.row, piece...)
+		}
+		e.in.Scan(piece, e.arrived)
+		if data = data[len(piece):]; !e.hidden {
+			forGuest = append(forGuest, piece...)
+		}
+	}
+	return forGuest, e.owed
+}
+
+func (r reply) hides(kind byte) bool {
+	switch r {
+	case toGuest:
+		return false
+	case toWrapped:
+		return kind == 'Z'
+	case toCommit:
+		return kind == 'C'
+	case toRelease, toParse:
+		if kind == 'E' { // the server then skips the guest's turn
+			return false
+		}
+	}
+	return kind != 'A' && kind != 'S' // a notification, or a parameter's value
+}
+
+func (e *escort) arrived(kind, last byte) {
+	if len(e.replies) == 0 {
+		return
+	}
+	switch r := e.replies[0]; {
+	case kind == 'E':
+		for len(e.replies) > 0 && (e.replies[0] == toRelease || e.replies[0] == toParse) {
+			e.replies = e.replies[1:]
+		}
+	case r == toBaseline && kind == 'D':
+		e.traces.noteBaseline(e.row[abi.MessageHeaderBytes:])
+	case r == toRelease && kind == 'C', r == toParse && kind == '1':
+		e.replies = e.replies[1:]
+	case kind == 'Z':
+		e.replies, e.owed = e.replies[1:], e.owed || r == toWrapped
+		if r == toGuest && !e.inTurn && !slices.Contains(e.replies, toGuest) {
+			e.inTx, e.held = last != outsideTx, e.began && last == outsideTx
+		}
+	}
+}
+
+// isQuiet reports whether no answer is outstanding.
+func (e *escort) isQuiet() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.replies) == 0 && !e.in.InMessage()
+}

@@ -1,0 +1,179 @@
+package pgpool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/forktree/forktree/internal/abi/sqltext"
+)
+
+// A pooler's session is not the node's to reset: it has settings from the pooler, of which PostgreSQL lists only some.
+// So the node undoes what a loan has changed and nothing else, by a baseline that it reads as the loan begins. If it has none,
+// or may not know all that has changed, it has the pooler end the session. journal/decisions/sessions-behind-a-pooler.md has the reasons.
+
+// habits are the traces that a function's statements and its database's stored functions have been seen to leave.
+// While there are none, loans need neither a baseline nor a hold.
+type habits struct {
+	mu    sync.Mutex
+	any   bool
+	names []string // only grows
+}
+
+// mostNames and longestName bound habits.names.
+const mostNames, longestName = 256, 128
+
+func (h *habits) learn(t sqltext.Traces) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.any = h.any || t.Any
+	for _, name := range t.Names {
+		if len(h.names) < mostNames && len(name) <= longestName && !slices.Contains(h.names, name) {
+			h.names = append(h.names, name)
+		}
+	}
+}
+
+// A pooler is what a session knows of the one that it goes through.
+type pooler struct {
+	habits *habits
+	// noTransactions is so of PgBouncer in statement mode, where nothing can hold a session.
+	noTransactions bool
+	functions      string // the value of functionsStamp when they were read
+	unnamed        bool   // one of them computes a setting's name
+}
+
+const (
+	// Lower numbers are PostgreSQL's own.
+	storedFunctions = "FROM pg_proc WHERE oid >= 16384"
+	functionsStamp  = "(SELECT coalesce(sum(xmin::text::bigint), 0) " + storedFunctions + ")"
+)
+
+var errNoTransactions = errors.New("the pooler allows no transactions")
+
+// meet reads the stored functions, since any statement may run them.
+func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
+	const bodies = `SELECT ` + functionsStamp + `;
+		SELECT left(CASE prosrc WHEN '' THEN pg_get_functiondef(oid) ELSE prosrc END, 250000) ` + storedFunctions // within maxMessageBytes
+	results, err := conn.Exec(ctx, bodies).ReadAll()
+	if err != nil {
+		return err
+	}
+	if len(results) == 0 || len(results[0].Rows) != 1 {
+		return errStrangeAnswer
+	}
+	p.functions = string(slices.Concat(results[0].Rows[0]...))
+	for _, result := range results[1:] {
+		for _, body := range slices.Concat(result.Rows...) {
+			traces := sqltext.TracesOf(string(body))
+			p.habits.learn(traces)
+			p.unnamed = p.unnamed || traces.Unnamed
+		}
+	}
+	if p.noTransactions {
+		return nil
+	}
+	const protocolViolation = "08P01"
+	err = conn.Exec(ctx, "BEGIN").Close()
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == protocolViolation {
+		return errNoTransactions
+	}
+	return errors.Join(err, conn.Exec(ctx, "COMMIT").Close())
+}
+
+// loanTraces are what one loan may have left in a pooler's session.
+type loanTraces struct {
+	begun   bool
+	any     bool
+	unknown bool     // the baseline does not cover them
+	names   []string // the made-up ones that it does
+	// The baseline is the server's process, and statements that bring its settings back.
+	process, undo string
+}
+
+const (
+	changedSettings = `FROM pg_settings WHERE source = 'session' AND name !~ '^transaction_(isolation|read_only|deferrable)'`
+	baselineQuery   = `SELECT pg_backend_pid(), string_agg(format(
+			'SELECT set_config(%1$L, %2$L, false) WHERE current_setting(%1$L, true) IS DISTINCT FROM %2$L;', name, current_setting(name, true)), '' ORDER BY place)
+			|| format($$SELECT set_config(name, NULL, false) ` + changedSettings + ` AND name <> ALL (%L);$$, array_agg(name))
+		FROM unnest('{session_authorization,role}' || ARRAY(SELECT name ` + changedSettings + `) || '{NAMES}') WITH ORDINALITY AS settings (name, place)`
+)
+
+// begin returns the query for the baseline, if the loan's first turn needs one.
+func (t *loanTraces) begin(s *session) string {
+	if t.begun || s.pooler == nil || s.pooler.noTransactions {
+		return ""
+	}
+	h := s.pooler.habits
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if t.begun = true; !h.any {
+		return ""
+	}
+	t.any, t.unknown, t.names = true, s.pooler.unnamed, h.names
+	return strings.Replace(baselineQuery, "NAMES", strings.Join(t.names, ","), 1)
+}
+
+func (t *loanTraces) noteBaseline(encoded []byte) {
+	var row pgproto3.DataRow
+	if row.Decode(encoded) == nil && len(row.Values) == 2 {
+		t.process, t.undo = string(row.Values[0]), string(row.Values[1])
+	}
+}
+
+// read takes a text that the guest sends, or its start.
+func (t *loanTraces) read(s *session, text string, whole bool) {
+	if s.pooler == nil || s.pooler.noTransactions {
+		return
+	}
+	found := sqltext.TracesOf(text)
+	s.pooler.habits.learn(found)
+	isNew := func(name string) bool { return !slices.Contains(t.names, name) }
+	t.any = t.any || found.Any || !whole
+	t.unknown = t.unknown || found.Unnamed || !whole || slices.ContainsFunc(found.Names, isNew)
+}
+
+var errSpent = errors.New("the session cannot be made as it was")
+
+// cleaning is DISCARD ALL, but for the settings.
+const cleaning = "CLOSE ALL; DEALLOCATE ALL; UNLISTEN *; SELECT pg_advisory_unlock_all(); DISCARD TEMP; DISCARD SEQUENCES;"
+
+// clean undoes a loan's traces. After an error the connection must be closed. A transaction is then open if anything may be
+// left, so that the pooler ends the server's session too.
+func (p *pooler) clean(ctx context.Context, conn *pgconn.PgConn, inTransaction bool, t loanTraces) error {
+	var start string
+	if inTransaction {
+		start = "ROLLBACK;"
+	}
+	if t.any {
+		start += "BEGIN;"
+	}
+	results, err := conn.Exec(ctx, start+t.undo+cleaning+"SELECT pg_backend_pid(), "+functionsStamp).ReadAll()
+	if err != nil {
+		return err
+	}
+	if len(results) == 0 {
+		return errStrangeAnswer
+	}
+	facts := slices.Concat(results[len(results)-1].Rows...)
+	if len(facts) != 2 {
+		return errStrangeAnswer
+	}
+	switch sameFunctions := string(facts[1]) == p.functions; {
+	case sameFunctions && !t.any:
+		return nil
+	case sameFunctions && !t.unknown && string(facts[0]) == t.process:
+		return conn.Exec(ctx, "COMMIT").Close()
+	case t.any:
+		start = ""
+	default:
+		start = "BEGIN;"
+	}
+	// The reset is for a pooler that rolls back, and lends the session again.
+	return errors.Join(errSpent, conn.Exec(ctx, start+"RESET SESSION AUTHORIZATION; RESET ALL; COMMIT; BEGIN").Close())
+}
