@@ -54,7 +54,8 @@ func commandOf(first, statement string) Command {
 
 // Traces are what some code may leave in its session beyond its transaction.
 type Traces struct {
-	Any bool
+	Any      bool
+	Settings bool
 	// Names are those of its made-up settings, such as app.tenant, which PostgreSQL does not list.
 	// They have only letters, digits, dots and underscores.
 	Names []string
@@ -62,18 +63,18 @@ type Traces struct {
 	Unnamed bool
 }
 
-const gap = `(?:\s|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/)`
-
 var (
-	sessionCommand = pattern(`(?:^|[;'$]|[(]"|\b(?:begin|then|else|loop)\s)` + gap + `*(set|reset|discard|listen|prepare)` + gap + `+(?:session` + gap + `+)?([^\s=;]*)`)
+	stringOrComment = pattern(`(?s)((?:'[^']*')+)|--[^\n]*|/\*.*?(?:\*/|$)`)
+	// A string that follows || is not the start of a statement, and its SET is usually that of an UPDATE.
+	sessionCommand = pattern(`(?:^|[;$]|(?:\bexecute|\bformat\s*\(|:=)[\s(]*e?'|\b(?:begin|then|else|loop)\s)\s*(set|reset|discard|listen|prepare)\s+(?:session\s+)?([^\s=;]*)`)
 	sessionObject  = pattern(`\btemp(?:orary)?\s+(?:table|view|recursive|sequence)\b|\binto\s+temp(?:orary)?\s+\w|\bpg_temp\.|advisory_lock|\bwith\s+hold\b|\bupdate\s+(?:pg_catalog\.)?pg_settings\b`)
 	setConfig      = pattern(`\bset_config"?\s*\(`)
-	literalName    = pattern(`^\s*'+([\w.]+)'+(?:::\w+)?\s*,`)
-	endsInTrue     = pattern(`(?:,|\bis_local\s*(?:=>|:=))\s*(?:true|'+(?:t|true|on)'+)(?:::\w+)?\s*$`)
+	literalName    = pattern(`^\s*'+([\w.]+)'+\s*(?:::\w+)?\s*,`)
+	endsInTrue     = pattern(`(?:,|\bis_local\s*(?:=>|:=))\s*(?:true|'+(?:t|true|on)'+)\s*(?:::\w+)?\s*$`)
 	plainName      = pattern(`^\w+(?:\.\w+)*$`)
 )
 
-// TracesOf takes statements, or the body of a stored function. It reads strings as code, since they may be run, and so errs
+// TracesOf takes statements, or the body of a stored function. It reads strings that may be run as code, and errs
 // towards finding too much.
 func TracesOf(code string) (t Traces) {
 	code = strings.ToLower(code)
@@ -81,6 +82,7 @@ func TracesOf(code string) (t Traces) {
 	if !slices.ContainsFunc([]string{"set", "discard", "listen", "prepare", "temp", "advisory_lock", "hold"}, mentions) {
 		return t
 	}
+	code = stringOrComment().ReplaceAllString(code, "$1 ")
 	t.Any = sessionObject().MatchString(code)
 	for _, found := range sessionCommand().FindAllStringSubmatch(code, -1) {
 		name, _, _ := strings.Cut(strings.ReplaceAll(found[2], `"`, ""), "'")
@@ -108,7 +110,7 @@ func TracesOf(code string) (t Traces) {
 }
 
 func (t *Traces) set(name string) {
-	if t.Any = true; !plainName().MatchString(name) {
+	if t.Any, t.Settings = true, true; !plainName().MatchString(name) {
 		t.Unnamed = true
 	} else if strings.Contains(name, ".") {
 		t.Names = append(t.Names, strings.Clone(name))

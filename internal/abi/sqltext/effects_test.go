@@ -25,7 +25,7 @@ func TestCommands(t *testing.T) {
 }
 
 func TestTraces(t *testing.T) {
-	named, unnamed := Traces{Any: true, Names: []string{"app.buyer"}}, Traces{Any: true, Unnamed: true}
+	named, unnamed := Traces{Any: true, Settings: true, Names: []string{"app.buyer"}}, Traces{Any: true, Settings: true, Unnamed: true}
 	for code, want := range map[string]Traces{
 		"UPDATE seats SET holder = $1":                                {},
 		`UPDATE "seats" SET "holder"=$1`:                              {},
@@ -33,7 +33,9 @@ func TestTraces(t *testing.T) {
 		"SET LOCAL app.buyer = 1; SET TRANSACTION READ ONLY":          {},
 		"SELECT set_config($1, lower(')'), true)":                     {},
 		"SELECT pg_advisory_xact_lock(1), temperature FROM halls":     {},
-		"/* a */ SET search_path TO archive":                          {Any: true},
+		"/* a */ SET search_path TO archive":                          {Any: true, Settings: true},
+		"BEGIN EXECUTE 'UPDATE ' || t || ' SET ' || c; END":           {},
+		"BEGIN -- and then reset all seats\nEND":                      {},
 		"CREATE TEMP TABLE basket ()":                                 {Any: true},
 		`SET SESSION "app.buyer"=1`:                                   named,
 		"SELECT set_config('app.buyer'::text, f($1, true), false)":    named,

@@ -88,10 +88,11 @@ func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
 
 // loanTraces are what one loan may have left in a pooler's session.
 type loanTraces struct {
-	begun   bool
-	any     bool
-	unknown bool     // the baseline does not cover them
-	names   []string // the made-up ones that it does
+	begun    bool
+	any      bool
+	settings bool
+	unknown  bool     // the baseline does not cover them
+	names    []string // the made-up ones that it does
 	// The baseline is the server's process, and statements that bring its settings back.
 	process, undo string
 }
@@ -115,7 +116,7 @@ func (t *loanTraces) begin(s *session) string {
 	if t.begun = true; !h.any {
 		return ""
 	}
-	t.any, t.unknown, t.names = true, s.pooler.unnamed, h.names
+	t.any, t.settings, t.unknown, t.names = true, true, s.pooler.unnamed, h.names
 	return strings.Replace(baselineQuery, "NAMES", strings.Join(t.names, ","), 1)
 }
 
@@ -132,7 +133,10 @@ func (t *loanTraces) read(s *session, text string, whole bool) {
 		return
 	}
 	found := sqltext.TracesOf(text)
-	s.pooler.habits.learn(found)
+	if found.Settings { // which alone need a baseline
+		t.settings = true
+		s.pooler.habits.learn(found)
+	}
 	isNew := func(name string) bool { return !slices.Contains(t.names, name) }
 	t.any = t.any || found.Any || !whole
 	t.unknown = t.unknown || found.Unnamed || !whole || slices.ContainsFunc(found.Names, isNew)
@@ -167,7 +171,7 @@ func (p *pooler) clean(ctx context.Context, conn *pgconn.PgConn, inTransaction b
 	switch sameFunctions := string(facts[1]) == p.functions; {
 	case sameFunctions && !t.any:
 		return nil
-	case sameFunctions && !t.unknown && string(facts[0]) == t.process:
+	case sameFunctions && !t.unknown && (!t.settings || string(facts[0]) == t.process):
 		return conn.Exec(ctx, "COMMIT").Close()
 	case t.any:
 		start = ""
