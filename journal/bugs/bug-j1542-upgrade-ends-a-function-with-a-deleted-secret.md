@@ -1,0 +1,13 @@
+# J1542: the upgrade from 0.3 takes down a function whose start secret was once deleted
+
+Open. Found at 675cce2a by a model testing the operator's tools from outside.
+
+**How it showed.** On three nodes of a219218a, deploy a server with `secret_env`, and run `secret delete --force`. It serves on,
+also through restarts, and `status` passes. Upgrade node by node. Every request gets 429 once the last node is new. 2 runs of 2.
+Without the deletion, or with restarts of 0.3, it serves.
+
+**Promise.** A rolling upgrade loses no request, and what an earlier release stored keeps serving. The changelog's steps do not name
+this case.
+
+**Cause.** The fix of J1047 also applies to deletions from before the upgrade. Instances gather on the old nodes, so buyers see
+nothing until the last of those stops. A step in the changelog may be enough.

@@ -1,0 +1,14 @@
+# J1547: after the upgrade, replicas whose start always fails an optional call never get a new secret
+
+Open. Found at 675cce2a by a model testing the operator's tools from outside.
+
+**How it showed.** On three nodes of a219218a, deploy a server with `secret_env` that tries an allowed host at start-up, is refused,
+and carries on. Upgrade node by node, and set the secret. After 45 s it still answers with the former value, and the event says that
+a call "could not be reached" and advises `forktree snapshot`. 2 runs of 2. If the nodes stay at 0.3, or the new version made the
+deploy, the value changes.
+
+**Promise.** A new secret gives a new revision, and replicas are allowed any failure that their deploy's trial had
+(`docs/cloning.md`).
+
+**Cause.** A revision of 0.3 has no `Start.Reads`. The fix of J1322 excuses odd statuses then, but not a failed connection.
+Deploying again, as the changelog asks, ends it.
