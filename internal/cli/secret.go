@@ -179,6 +179,12 @@ func listSecretsCommand() *cobra.Command {
 			return err
 		}
 		warnOutOfDate(cmd, list.CatalogError)
+		for _, s := range list.Secrets {
+			if len(s.SilentNodes) > 0 {
+				cmd.PrintErrf("warning: no answer came from %s, where instances may still have a former value of %s; "+
+					"`forktree node remove` forgets a node that has stopped for good\n", strings.Join(s.SilentNodes, ", "), s.Name)
+			}
+		}
 		if *asJSON || len(list.Secrets) == 0 {
 			return printResult(cmd, *asJSON, list, "No secret is set. `forktree secret set` adds one.")
 		}

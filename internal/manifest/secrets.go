@@ -42,6 +42,8 @@ type HeldSecrets struct {
 	// Replaced names those whose values here may have been revoked: another revision has started on a newer one,
 	// or this revision was given traffic after the change. The catalog fills it in.
 	Replaced []string `json:"replaced,omitempty"`
+	// Untried names those of Replaced whose values here are still valid, since nothing has started on a newer one yet.
+	Untried []string `json:"untried,omitempty"`
 }
 
 // ReplacedBy returns a copy that notes the values that a newer start had in place of these. Either may be nil.
@@ -58,15 +60,37 @@ func (h *HeldSecrets) ReplacedBy(newer *HeldSecrets) *HeldSecrets {
 	return h.WithReplaced(names)
 }
 
-// WithReplaced returns a copy with more names in Replaced. h may be nil.
+// WithReplaced returns a copy with more names in Replaced, and none of them in Untried. h may be nil.
 func (h *HeldSecrets) WithReplaced(names []string) *HeldSecrets {
 	if h == nil || len(names) == 0 {
 		return h
 	}
 	all := slices.Concat(h.Replaced, names)
 	slices.Sort(all)
-	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Replaced: slices.Compact(all)}
+	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Replaced: slices.Compact(all), Untried: namesWithout(h.Untried, names)}
 }
+
+// WithoutUntried returns a copy in which those no longer count as replaced.
+func (h *HeldSecrets) WithoutUntried() *HeldSecrets {
+	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Replaced: namesWithout(h.Replaced, h.Untried)}
+}
+
+func namesWithout(names, others []string) (left []string) {
+	for _, name := range names {
+		if !slices.Contains(others, name) {
+			left = append(left, name)
+		}
+	}
+	return left
+}
+
+// MayBeRevoked reports whether the secret's value here has been replaced for good.
+func (h *HeldSecrets) MayBeRevoked(name string) bool {
+	return slices.Contains(h.Replaced, name) && !slices.Contains(h.Untried, name)
+}
+
+// TriesNewSecret reports whether the function's instances get a value with which nothing has started yet.
+func (f Function) TriesNewSecret() bool { return f.Holds != nil && len(f.Holds.Untried) > 0 }
 
 // HoldsReplacedSecret reports whether the function's snapshot has a value with which no instance may start.
 func (f Function) HoldsReplacedSecret() bool { return f.Holds != nil && len(f.Holds.Replaced) > 0 }

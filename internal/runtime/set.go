@@ -44,10 +44,10 @@ func (s Set) Start(ctx context.Context, spec CloneSpec) (Instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !spec.Function.Cloned() {
+	if !spec.Function.Cloned() && !spec.Function.TriesNewSecret() {
 		return r.Start(ctx, spec)
 	}
-	// The replica stands in for a clone, which would have had its data.
+	// The replica stands in for a clone, or for one with the former secret, which would have had its data.
 	ctx, record := reads.WithRecord(ctx)
 	defer record.Seal()
 	replica, err := r.Start(ctx, spec)

@@ -14,7 +14,16 @@ traffic starts with the present value, but here the cluster has already seen tha
 traffic, whether or not anything has started with the new value. The mark is never taken back, and the second command gives it
 to the revision that had been serving.
 
-**Fix.** A change of traffic does not mark a secret as replaced while the function's attempt at a snapshot with its new value has
-failed. A rollback in the seconds before that first failure still takes the new value.
+**Fix.** The mark is provisional while the former value is still valid, that is, while the revision that had the traffic is on a
+former value too. The revision tries the new value. If its own start fails with that, or takes 20 s longer than usual, the mark is
+taken back. A replica that tries a value does not serve if its start lacks data.
 
-**Test.** `TestRollbackDuringAnOutageServesWithItsDataOrNotAtAll`.
+**What failed.** The first fix left a secret unmarked while any attempt at a snapshot had failed. That missed a rollback in the
+seconds before the first failure, and blamed the secret for an outage of a host that only the other revision reads.
+
+**Cost.** An outage of the revision's own hosts still ends the trial: from outside, a wrong address or password looks the same. The
+former value is valid then, and `secret list` names it. A revision whose value an earlier rotation has replaced has nothing to
+return to, so a rollback to it fails like one to any revision that cannot start, and can be undone.
+
+**Tests.** `TestRollbackJustAfterABadSecretKeepsTheFormerValue`, `TestAnotherRevisionsFailureKeepsNoRollbackFromTheNewSecret`,
+`TestRevisionReturnsOnlyToAFormerSecretThatIsStillValid` and `TestRollbackDuringAnOutageServesWithItsDataOrNotAtAll`.

@@ -14,6 +14,7 @@ rule of a quarter, but an ordinary sale meets it, no key of the manifest turns i
 moves, however many attempts agree with each other. For replicas it is as old as the last deploy or rotation.
 
 **Fix.** A loss of a quarter counts only if at most 2 KiB are left, and otherwise it takes nine tenths. Data that honestly shrinks so
-far still needs `forktree snapshot`. The loss of one of two large loads from one host is no longer seen.
+far still needs `forktree snapshot`. Any lesser change is published if the server is
+[seen to need the host](bug-k2-renewal-after-a-failed-load.md).
 
 **Test.** `TestStartIsJudgedAgainstTheOneBefore`.

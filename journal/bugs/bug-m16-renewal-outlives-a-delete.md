@@ -7,8 +7,6 @@
 **Cause.** The start ran under the node's own context.
 
 **Fix.** It ends as soon as its node hears that the snapshot is replaced, out of use or deleted, or that one of its secrets has
-changed.
+changed. Its process gets its `grace` and holds no right, so nodes name such functions in their status, and `delete` waits for that.
 
-**Test.** `TestRenewalEndsOnceItsRevisionIsDeletedOrReplaced`.
-
-**Cost, and what is left.** `delete` does not wait for that process, which gets its `grace`.
+**Tests.** `TestRenewalEndsOnceItsRevisionIsDeletedOrReplaced`, `TestDeleteWaitsForTheProcessOfARenewal`.

@@ -7,5 +7,9 @@
 **Cause.** A renewal overwrote the snapshot in the function's record, so its clones were not looked for.
 
 **Fix.** The list also looks for instances of [the outgoing snapshots](../decisions/outgoing-snapshots.md).
+It also took a silent node for one with no instances. Such a node now counts as holding a former value, if it has rights to a
+function whose secret has ever changed, and the command names it.
 
-**Test.** `TestFormerValueIsNamedWhileClonesFromBeforeARenewalRun`.
+**Tests.** `TestFormerValueIsNamedWhileClonesFromBeforeARenewalRun`, `TestFormerValueIsNamedWhileANodeThatMayHaveItIsSilent`.
+
+**Cost.** A dead node looks like one that is cut off, so the function is named until the node returns, is fenced or is removed.

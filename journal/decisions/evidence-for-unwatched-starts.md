@@ -25,3 +25,17 @@ The total alone would not do, since it grows with the calls that a timer makes d
 which HTTP/2's acknowledgements split at random. Both must have lost nine tenths, or a quarter if what is left is short enough to
 be an error. Those shares are guesses. A quarter at any size was tried first, and [stopped renewals](../bugs/bug-j1323-shrinking-data-stops-renewals.md)
 as seats sold.
+
+**Asking the server.** Those shares let a large error page pass, or one that is longer than the data. No share can do better, but a
+server that will not start without a host has judged its answers itself. So once their size changes, the node starts the server
+a second time, and refuses its connections to that host. It ends that start as soon as the server is ready.
+
+| The second start | Verdict |
+|---|---|
+| Exits, and no other host has failed | Publish. The revision remembers it, so this is done once. |
+| Still waits after twice the first's time and 5 s | Publish: had the first start's load failed, it would have waited too. It may give up later, so nothing is remembered. |
+| Becomes ready | Keep the running instances. |
+
+Doubting answers of the same size too would stop every server that warms a pool or greets a broker under TLS. Replicas name no
+warm-up hosts, so their record has all such chatter, and they are doubted only from a quarter on. Logging the session's keys would
+let the node read TLS, but Go and Java have no switch for that, and clones would go on logging.

@@ -39,6 +39,7 @@ type shop struct {
 	answer        atomic.Value // of prices
 	status        atomic.Int32 // unless it is 0, prices answers with this and no price
 	dir, preamble string
+	lines         string // as write was last given them
 }
 
 // inBothRuntimes runs a test on a Go function and on a server.
@@ -85,6 +86,7 @@ func (s *shop) must(err error) {
 
 // write makes the manifest, with further lines.
 func (s *shop) write(lines string) {
+	s.lines = lines
 	text := fmt.Sprintf("name: shop\ndeadline: 2s\n%senv: {PRICES: %q, CODE: first}\nallow_hosts: [%q, %q]\n%s\n",
 		s.preamble, s.prices.URL, s.prices.Listener.Addr(), s.other.Listener.Addr(), lines)
 	s.must(os.WriteFile(filepath.Join(s.dir, manifest.FileName), []byte(text), 0o644))

@@ -1,9 +1,12 @@
 package starts
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,4 +163,31 @@ func TestSnapshotIsRenewedAheadOfAScheduledSale(t *testing.T) {
 		return nil
 	})
 	s.awaitQuote("first 9900")
+}
+
+func TestDeleteWaitsForTheProcessOfARenewal(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	var open atomic.Int32
+	s.other = httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		open.Add(1)
+		defer open.Add(-1)
+		<-r.Context().Done()
+	}))
+	defer s.other.Close()
+	defer s.other.CloseClientConnections()
+	s.setKey("A")
+	s.write("secret_env: {KEY: key}\ngrace: 5s")
+	s.run("deploy", s.dir)
+	s.answer.Store("5000 " + s.other.URL + " lingers")
+	s.setKey("B")
+	clustertest.Eventually(t, func() error {
+		if open.Load() == 0 {
+			return errors.New("no start has called the host")
+		}
+		return nil
+	})
+	if s.run("delete", "shop"); open.Load() > 0 {
+		t.Error("the program still runs")
+	}
 }

@@ -3,9 +3,11 @@ package starts
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
@@ -108,4 +110,84 @@ func TestRevisionWithADeletedSecretIsGivenNoTraffic(t *testing.T) {
 		s.run("secret", "delete", "key", "--force")
 		s.must(s.failsWith([]string{"rollback", "shop"}, "nothing was changed, because revision 1 starts with the deleted secret key"))
 	})
+}
+
+func TestRollbackJustAfterABadSecretKeepsTheFormerValue(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ lines, value string }{
+		"a variable":    {"secret_env: {KEY: key}", "invalid"},
+		"a file":        {"start_secrets: [key]", "invalid"},
+		"a start hangs": {"secret_env: {KEY: key}\nwarmup_timeout: 5m", "hanging"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, manifest.RuntimeProcess)
+			s.setKey("A")
+			s.write("min: 2\n" + c.lines)
+			s.run("deploy", s.dir)
+			s.run("deploy", s.dir, "-e", "CODE=second")
+			defer s.buy()()
+			s.setKey(c.value)
+			s.run("rollback", "shop", "--wait", "1m")
+			if got := s.quote(); got != "first 5000A" {
+				t.Errorf("after the rollback the quote is %q", got)
+			}
+			s.setKey("B")
+			s.awaitQuote("first 5000B")
+		})
+	}
+}
+
+func TestAnotherRevisionsFailureKeepsNoRollbackFromTheNewSecret(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.other = httptest.NewServer(s.prices.Config.Handler)
+	defer s.other.Close()
+	s.setKey("A")
+	s.write("min: 1\nsecret_env: {KEY: key}")
+	s.run("deploy", s.dir, "-e", "START_MS=1500")
+	s.run("deploy", s.dir, "-e", "CODE=second", "-e", "PRICES="+s.other.URL)
+	s.other.Close()
+	s.setKey("B")
+	clustertest.Eventually(s, func() error {
+		if said, _ := s.command("status").CombinedOutput(); !strings.Contains(string(said), "got no new snapshot") {
+			return fmt.Errorf("the status is:\n%s", said)
+		}
+		return nil
+	})
+	s.run("rollback", "shop", "--wait", "0")
+	clustertest.Eventually(s, func() error {
+		if got := s.quote(); got == "first 5000A" {
+			t.Errorf("after the rollback the quote is %q", got)
+		} else if got != "first 5000B" {
+			return fmt.Errorf("the quote is %q", got)
+		}
+		return nil
+	})
+}
+
+func TestFormerValueIsNamedWhileANodeThatMayHaveItIsSilent(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secrets: [key]")
+	s.run("deploy", s.dir)
+	silent := s.cluster.Nodes[1]
+	_, err := s.cluster.Client().Scale(t.Context(), trial.Hold("shop", 1, silent.Name))
+	s.must(err)
+	s.must(silent.Kill())
+	s.setKey("B")
+	await := func(want int) {
+		clustertest.Eventually(s, func() error {
+			list, err := s.cluster.Client().Secrets(t.Context())
+			if err == nil && (len(list.Secrets[0].FormerValueIn) != want || len(list.Secrets[0].SilentNodes) != want) {
+				return fmt.Errorf("the secrets are %v", list)
+			}
+			return err
+		})
+	}
+	await(1)
+	s.says(s.run("secret", "list"), "no answer came from "+silent.Name)
+	s.must(silent.Restart())
+	await(0)
 }

@@ -43,11 +43,20 @@ func (s *Server) DeleteFunction(ctx context.Context, request *apiv1.DeleteFuncti
 		awaited := func(p catalog.Parcel) bool {
 			return !slices.ContainsFunc(response.Unreachable, func(u *apiv1.Unreachable) bool { return u.Node == p.Node })
 		}
-		if err == nil && !slices.ContainsFunc(ledger, awaited) {
+		if err == nil && !slices.ContainsFunc(ledger, awaited) && !s.isRepublishing(ctx, name, response.Unreachable) {
 			response.Stranded = stranded(ledger, response.Unreachable)
 			return response, nil
 		}
 	}
 	return nil, errorf(connect.CodeFailedPrecondition, "%s is deleted, but not all nodes have said that its instances are gone; "+
 		"open streams keep one for their stream_grace, so run the command again to wait longer", name)
+}
+
+// isRepublishing reports whether a node has yet to end a renewal's start, which holds no right.
+func (s *Server) isRepublishing(ctx context.Context, function string, silent []*apiv1.Unreachable) bool {
+	members := slices.DeleteFunc(slices.Clone(s.config.Catalog.View().Members), func(m catalog.Member) bool {
+		return slices.ContainsFunc(silent, func(u *apiv1.Unreachable) bool { return u.Node == m.Name })
+	})
+	nodes, _ := s.statusesOf(ctx, members, function)
+	return ctx.Err() != nil || slices.ContainsFunc(nodes, func(n *apiv1.NodeStatusResponse) bool { return slices.Contains(n.Republishing, function) })
 }

@@ -109,6 +109,7 @@ func (f filter) applyToKind(message proto.Message) bool {
 	case *apiv1.NodeStatusResponse:
 		maps.DeleteFunc(m.Functions, func(name string, _ *apiv1.FunctionState) bool { return f.hidesFunction(name) })
 		maps.DeleteFunc(m.RepublishFailures, func(id, _ string) bool { return f.hidesSnapshot(id) })
+		m.Republishing = slices.DeleteFunc(m.Republishing, f.hidesFunction)
 		for _, ids := range []*[]string{&m.Stored, &m.Unverified, &m.Cached} {
 			*ids = slices.DeleteFunc(*ids, f.hidesSnapshot)
 		}

@@ -39,6 +39,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		Depot:       describeDepot(stats),
 
 		RepublishFailures: s.config.Publisher.RepublishFailures(),
+		Republishing:      s.config.Publisher.Republishing(),
 	}
 	describeCache(status, s.config.Depot.Cached())
 	for _, i := range state.Instances {

@@ -32,15 +32,14 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 	for number, percent := range request.Percents {
 		percents[int64(number)] = int(percent)
 	}
-	failing := s.failingSecrets(ctx, request.Function)
 	err := s.writeFunction(ctx, request.Command, request.Function, func(ctx context.Context, cmd catalog.Command) error {
 		if err := s.checkCopiesForTraffic(ctx, cmd, request); err != nil {
 			return err
 		}
 		if request.Rollback {
-			return s.config.Catalog.Rollback(ctx, cmd, request.Function, failing...)
+			return s.config.Catalog.Rollback(ctx, cmd, request.Function)
 		}
-		return s.config.Catalog.SetTraffic(ctx, cmd, request.Function, percents, failing...)
+		return s.config.Catalog.SetTraffic(ctx, cmd, request.Function, percents)
 	})
 	if err != nil {
 		return nil, err
@@ -53,20 +52,6 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 		return nil, errorf(connect.CodeFailedPrecondition, "the change of traffic is recorded, but %w", err)
 	}
 	return s.describeRevisions(ctx, changed), nil
-}
-
-// failingSecrets names those for whose new values the function's last attempt at a snapshot failed.
-func (s *Server) failingSecrets(ctx context.Context, function string) (names []string) {
-	view, nodes := s.config.Catalog.View(), s.nodesOnDemand(ctx)
-	for _, r := range view.Functions[function].Revisions() {
-		failed := func(node *apiv1.NodeStatusResponse) bool {
-			return node.RepublishFailures[r.Snapshot.ID().String()] != ""
-		}
-		if rotated := view.RotatedSince(r.Spec); len(rotated) > 0 && r.Percent > 0 && slices.ContainsFunc(nodes(), failed) {
-			names = append(names, rotated...)
-		}
-	}
-	return names
 }
 
 // Refresh implements ReleaseService.

@@ -46,10 +46,40 @@ func (s *Server) DeleteSecret(ctx context.Context, request *apiv1.DeleteSecretRe
 func (s *Server) Secrets(ctx context.Context, _ *apiv1.SecretsRequest) (*apiv1.SecretsResponse, error) {
 	response := &apiv1.SecretsResponse{CatalogError: s.catchUp(ctx)}
 	view, nodes := s.config.Catalog.View(), s.nodesOnDemand(ctx)
+	ledger := sync.OnceValues(func() ([]catalog.Parcel, error) {
+		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+		defer cancel()
+		return s.config.Catalog.Ledger(ctx)
+	})
 	for _, name := range slices.Sorted(maps.Keys(view.Secrets)) {
-		response.Secrets = append(response.Secrets, describeSecret(view, name, nodes))
+		described := describeSecret(view, name, nodes)
+		addSilentHolders(described, view, nodes, ledger)
+		response.Secrets = append(response.Secrets, described)
 	}
 	return response, nil
+}
+
+// addSilentHolders counts a node that does not answer as one that has missed the secret's change, if it may have rights to a function that uses it.
+func addSilentHolders(secret *apiv1.Secret, view *catalog.View, nodes func() []*apiv1.NodeStatusResponse, ledger func() ([]catalog.Parcel, error)) {
+	for function, fn := range view.Functions {
+		changed := secret.Version > 1 && slices.Contains(secret.UsedBy, function)
+		if !changed && len(holdersOfFormer(view, fn, secret.Name)) == 0 {
+			continue
+		}
+		for _, m := range view.Members {
+			if m.Fenced || slices.ContainsFunc(nodes(), func(n *apiv1.NodeStatusResponse) bool { return n.Name == m.Name }) {
+				continue
+			}
+			holds := func(p catalog.Parcel) bool { return p.Node == m.Name && p.Function == function }
+			if parcels, err := ledger(); err != nil || slices.ContainsFunc(parcels, holds) {
+				secret.FormerValueIn, secret.SilentNodes = append(secret.FormerValueIn, function), append(secret.SilentNodes, m.Name)
+			}
+		}
+	}
+	for _, names := range []*[]string{&secret.FormerValueIn, &secret.SilentNodes} {
+		slices.Sort(*names)
+		*names = slices.Compact(*names)
+	}
 }
 
 // nodesOnDemand returns a function that asks the nodes for their status, the first time that it is called.
@@ -73,11 +103,25 @@ func describeSecret(view *catalog.View, name string, nodes func() []*apiv1.NodeS
 
 // sellsWithFormer reports whether a snapshot with a former value of the secret has traffic or instances.
 func sellsWithFormer(view *catalog.View, fn catalog.Function, secret string, nodes func() []*apiv1.NodeStatusResponse) bool {
-	return slices.ContainsFunc(fn.Revisions(), func(r catalog.Revision) bool {
-		return slices.Contains(view.RotatedSince(r.Spec), secret) && (r.Percent > 0 || hasInstance(nodes(), r.Snapshot.ID()))
-	}) || slices.ContainsFunc(fn.Outgoing, func(o catalog.Outgoing) bool {
-		return slices.Contains(view.RotatedIn(o), secret) && hasInstance(nodes(), o.Snapshot)
+	return slices.ContainsFunc(holdersOfFormer(view, fn, secret), func(id snapshot.ID) bool {
+		r, _ := fn.RevisionOf(id)
+		return r.Percent > 0 || hasInstance(nodes(), id)
 	})
+}
+
+// holdersOfFormer lists the function's snapshots with a former value of the secret.
+func holdersOfFormer(view *catalog.View, fn catalog.Function, secret string) (ids []snapshot.ID) {
+	for _, r := range fn.Revisions() {
+		if slices.Contains(view.RotatedSince(r.Spec), secret) {
+			ids = append(ids, r.Snapshot.ID())
+		}
+	}
+	for _, o := range fn.Outgoing {
+		if slices.Contains(view.RotatedIn(o), secret) {
+			ids = append(ids, o.Snapshot)
+		}
+	}
+	return ids
 }
 
 // hasInstance reports whether a snapshot still runs, as a replaced one does until its successor has taken over.

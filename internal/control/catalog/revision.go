@@ -214,7 +214,7 @@ func (f *Function) forget() {
 
 // SetTraffic gives each of one or two revisions its percentage of a function's
 // traffic. A second revision with none is still brought to the nodes.
-func (c *Catalog) SetTraffic(ctx context.Context, cmd Command, function string, percents map[int64]int, failingSecrets ...string) error {
+func (c *Catalog) SetTraffic(ctx context.Context, cmd Command, function string, percents map[int64]int) error {
 	var numbers []int64
 	total := 0
 	for number, percent := range percents {
@@ -227,14 +227,14 @@ func (c *Catalog) SetTraffic(ctx context.Context, cmd Command, function string, 
 		return errors.New("traffic goes to one revision or two, whose percentages add up to 100")
 	}
 	slices.Sort(numbers)
-	return c.redirect(ctx, cmd, function, failingSecrets, func(f *Function) error {
+	return c.redirect(ctx, cmd, function, func(f *Function) error {
 		return f.giveTraffic(numbers, percents[numbers[0]])
 	})
 }
 
 // Rollback gives all of a function's traffic to the revision that RollbackTo names.
-func (c *Catalog) Rollback(ctx context.Context, cmd Command, function string, failingSecrets ...string) error {
-	return c.redirect(ctx, cmd, function, failingSecrets, func(f *Function) error {
+func (c *Catalog) Rollback(ctx context.Context, cmd Command, function string) error {
+	return c.redirect(ctx, cmd, function, func(f *Function) error {
 		number, ok := f.RollbackTo()
 		if !ok {
 			return fmt.Errorf("%s has no release to undo; name one of those that `forktree revisions %[1]s` lists", function)
@@ -243,10 +243,8 @@ func (c *Catalog) Rollback(ctx context.Context, cmd Command, function string, fa
 	})
 }
 
-// redirect applies a change of traffic. Nothing has told operators to keep valid the former secrets of a revision
-// that had no traffic, so one that gets some does not start with those. The exceptions are failingSecrets, with whose
-// present values the function has failed to start.
-func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, failingSecrets []string, edit func(*Function) error) error {
+// redirect applies a change of traffic.
+func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, edit func(*Function) error) error {
 	if _, err := c.Begin(ctx); err != nil { // the view must have every rotation that has been confirmed
 		return err
 	}
@@ -264,9 +262,7 @@ func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, fa
 			if before.hasShare(number) || !f.hasShare(number) {
 				return spec.Holds
 			}
-			return spec.Holds.WithReplaced(slices.DeleteFunc(view.RotatedSince(spec), func(name string) bool {
-				return slices.Contains(failingSecrets, name)
-			}))
+			return view.holdsOnceItServes(spec, before)
 		})
 		*f = c.withOutgoing(before, *f)
 		return nil

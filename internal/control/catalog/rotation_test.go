@@ -55,3 +55,34 @@ func TestTwoSparesAreKeptBesideTheWayBack(t *testing.T) {
 		t.Errorf("got %s, want %s", kept(f), want)
 	}
 }
+
+func TestRevisionReturnsOnlyToAFormerSecretThatIsStillValid(t *testing.T) {
+	const none, former, older, present = 0, 1, 2, 3
+	holding := func(value int64, replaced ...string) manifest.Function {
+		fn := spec(1)
+		if value != none {
+			fn.Holds = &manifest.HeldSecrets{SetAt: map[string]time.Time{"db": time.Unix(value, 0)}, Replaced: replaced}
+		}
+		return fn
+	}
+	view := &View{Secrets: map[string]Secret{"db": {Updated: time.Unix(present, 0)}}}
+	for name, c := range map[string]struct {
+		serving, next manifest.Function
+		returns       bool
+	}{
+		"the rotation is under way":         {holding(former), holding(former), true},
+		"a rollback that cannot start":      {holding(older, "db"), holding(former), true},
+		"the secret was read from its file": {holding(none), holding(former), false},
+		"a rollback from there, and back":   {holding(former, "db"), holding(former), false},
+		"the new value serves":              {holding(present), holding(former), false},
+		"an earlier rotation has ended":     {holding(former), holding(older, "db"), false},
+	} {
+		holds := view.holdsOnceItServes(c.next, Function{Main: 2, Spec: c.serving})
+		if len(holds.Replaced) != 1 || len(holds.WithoutUntried().Replaced) == 0 != c.returns {
+			t.Errorf("%s: the revision holds %+v", name, holds)
+		}
+		if worked := holds.ReplacedBy(holding(present).Holds); len(worked.WithoutUntried().Replaced) != 1 {
+			t.Errorf("%s: once the new value has worked, the revision holds %+v", name, worked)
+		}
+	}
+}

@@ -30,7 +30,7 @@ func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout ca
 		take = p.config.Runtime.Warm
 	}
 	c, err := p.capture(ctx, *fn, rollout, progress, func(step runtime.Progress) (snapshot.Contents, io.Closer, error) {
-		before := *fn
+		before, began := *fn, time.Now()
 		p.mark(fn)
 		ctx, record := reads.WithRecord(ctx)
 		contents, warm, err := take(ctx, *fn, artifact, step)
@@ -39,9 +39,17 @@ func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout ca
 				step.Warn(outages + ", so the snapshot may lack what start-up loads from there. A renewal fails while that is so")
 			}
 			before.Start.Reads = nil
-		} else if worse := record.WorseThan(before); worse != "" && err == nil {
-			warm.Close()
-			err = fmt.Errorf("%s, so the running instances keep their data; if that is as it should be, run `forktree snapshot %s`", worse, fn.Name)
+		} else if err == nil {
+			err = judge(ctx, record, before, time.Since(began), func(ctx context.Context) error {
+				_, warm, err := take(ctx, *fn, artifact, nil)
+				if err == nil {
+					warm.Close()
+				}
+				return err
+			})
+			if err != nil {
+				warm.Close()
+			}
 		}
 		fn.Start.Reads = record.Accepted(before.Start.Reads)
 		if err != nil {

@@ -109,6 +109,7 @@ type Publisher struct {
 	// republishing admits the warm-ups that no operator has asked for.
 	republishing chan struct{}
 	failures     failures
+	attended     sync.Map // of attendedRevision
 	// moving admits one hand-over at a time in each lane, so that no copy goes to two successors.
 	moving [handOverLanes]chan struct{}
 	// owners is purge's own; see noteOwners.

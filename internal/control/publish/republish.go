@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/renewal"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -49,14 +50,22 @@ func needOf(view *catalog.View, function string, number int64, now time.Time) (n
 	return n, n.why != ""
 }
 
+type attendedRevision struct {
+	function string
+	number   int64
+}
+
+// Republishing names the functions of which this node may be running a start that no operator has asked for.
+func (p *Publisher) Republishing() (functions []string) {
+	for r := range p.attended.Range {
+		functions = append(functions, r.(attendedRevision).function)
+	}
+	return functions
+}
+
 // republish gives a new snapshot to each revision that needs one. It keeps no state that a
 // restart would miss. If two nodes do so at once, the catalog takes only the first.
 func (p *Publisher) republish(ctx context.Context) {
-	type revision struct {
-		function string
-		number   int64
-	}
-	var attended sync.Map // of revision
 	var attendants sync.WaitGroup
 	defer attendants.Wait()
 	for poll.Sleep(ctx, p.timing.tick) {
@@ -66,9 +75,9 @@ func (p *Publisher) republish(ctx context.Context) {
 				if _, needed := needOf(view, name, number, p.config.Now()); !needed {
 					continue
 				}
-				if _, already := attended.LoadOrStore(revision{name, number}, true); !already {
+				if _, already := p.attended.LoadOrStore(attendedRevision{name, number}, true); !already {
 					attendants.Go(func() {
-						defer attended.Delete(revision{name, number})
+						defer p.attended.Delete(attendedRevision{name, number})
 						p.attend(ctx, name, number)
 					})
 				}
@@ -85,6 +94,7 @@ type attempts struct {
 	unfit bool      // this node could not run the snapshot then
 	due   time.Time
 	pause time.Duration
+	err   error // of the last
 }
 
 // attend returns once the revision has no need left, whichever node has met it.
@@ -107,13 +117,34 @@ func (p *Publisher) attend(ctx context.Context, function string, number int64) {
 				return
 			}
 		}
+		if tried.err != nil {
+			p.keepFormerSecrets(ctx, n.revision)
+		}
 		if time.Now().Before(tried.due) || !p.hasTurn(ctx, n.revision, &tried) {
 			continue
 		}
 		failed = n.revision.Snapshot.ID()
-		p.failures.set(failed, p.meet(ctx, n))
+		overdue := time.AfterFunc(untriedPatience+n.revision.Spec.Start.Took, func() { p.keepFormerSecrets(ctx, n.revision) })
+		tried.err = p.meet(ctx, n)
+		overdue.Stop()
+		p.failures.set(failed, tried.err)
 		tried.pause = renewal.Pause(tried.pause, n.revision.Spec.Clone.MaxAge)
 		tried.due = time.Now().Add(tried.pause)
+	}
+}
+
+// untriedPatience leaves a revision time to start with its former secrets, before the one that it replaces must stop.
+const untriedPatience = takeover.Limit / 2
+
+// keepFormerSecrets ends a revision's trial of new values, if it is in one.
+func (p *Publisher) keepFormerSecrets(ctx context.Context, r catalog.Revision) {
+	if !r.Spec.TriesNewSecret() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
+	defer cancel()
+	if err := p.config.Catalog.KeepFormerSecrets(ctx, r.Spec.Name, r.Snapshot.ID()); err != nil {
+		p.config.Log.Warn("a revision could not return to its former secrets", "function", r.Spec.Name, "err", err)
 	}
 }
 

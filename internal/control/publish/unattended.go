@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // republishesAtOnce bounds the starts that no operator has asked for, and that are not overdue.
@@ -54,4 +56,28 @@ func (p *Publisher) whileWanted(ctx context.Context, r catalog.Revision) (contex
 		}
 	}()
 	return ctx, func() { cancel(nil) }
+}
+
+// withheldSlack is how much longer than twice its usual time a start must wait for a host, to show that it needs that.
+const withheldSlack = 5 * time.Second
+
+// judge fails unless there is evidence that a start went as well as the one before. It may call startAgain for that.
+func judge(ctx context.Context, record *reads.Record, before manifest.Function, took time.Duration, startAgain func(context.Context) error) error {
+	refuse := func(why string) error {
+		return fmt.Errorf("%s, so the running instances keep their data; if that is as it should be, run `forktree snapshot %s`", why, before.Name)
+	}
+	if worse := record.WorseThan(before); worse != "" {
+		return refuse(worse)
+	}
+	for _, host := range record.Doubts(before) {
+		trying, cancel := context.WithTimeout(ctx, 2*took+withheldSlack)
+		needed := record.TryWithout(trying, host, startAgain)
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
+		} else if !needed {
+			return fmt.Errorf("%w, and have the server exit if that load fails",
+				refuse("the answers of "+host+" cannot be read and may be errors, since their size has changed and the server starts without them"))
+		}
+	}
+	return nil
 }

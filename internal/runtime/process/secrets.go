@@ -164,7 +164,7 @@ func (s *secretFiles) write(name string, value []byte) error {
 func (s *secretFiles) admit(from Secrets, names []string, out *output.Writer) (leave func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.update(from, names); err != nil {
+	if err := errors.Join(s.putBack(names), s.update(from, names)); err != nil {
 		return nil, fmt.Errorf("putting the secrets in place: %w", err)
 	}
 	for _, values := range []map[string][]byte{s.given.Files, s.given.Env, s.current} {
@@ -178,6 +178,19 @@ func (s *secretFiles) admit(from Secrets, names []string, out *output.Writer) (l
 		defer s.mu.Unlock()
 		delete(s.readers, out)
 	}, nil
+}
+
+// putBack needs the lock. It gives the snapshot's value to each of its files that no longer follows rotations.
+func (s *secretFiles) putBack(following []string) error {
+	for name, value := range s.given.Files {
+		if _, followed := s.current[name]; followed && !slices.Contains(following, name) {
+			if err := s.write(name, value); err != nil {
+				return err
+			}
+			delete(s.current, name)
+		}
+	}
+	return nil
 }
 
 // rotate brings up to date the secrets that any instance has asked for. It is cheap if nothing has changed.

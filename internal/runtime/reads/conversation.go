@@ -3,6 +3,8 @@ package reads
 import (
 	"bytes"
 	"sync"
+
+	"golang.org/x/net/http2"
 )
 
 // farewellBytes is more than it takes to say goodbye in any protocol, even under TLS. A host that hangs up after that cuts nothing.
@@ -57,13 +59,19 @@ func (c *Conversation) Sent(data []byte) {
 }
 
 // Received takes the host's bytes, before the server has them.
-func (c *Conversation) Received(data []byte) {
-	c.unlessEnded(func() {
-		if c.protocol == nil {
-			c.protocol = &opaque{of: c}
-		}
-		c.protocol.received(data)
-	})
+func (c *Conversation) Received(data []byte) { c.unlessEnded(func() { c.receive(data) }) }
+
+func (c *Conversation) receive(data []byte) {
+	switch {
+	case c.protocol != nil:
+	case greetsAsMySQL(data):
+		c.protocol = newMySQL(c)
+	case greetsInHTTP2(data):
+		c.protocol = newHTTP2(c)
+	default:
+		c.protocol = &opaque{of: c}
+	}
+	c.protocol.received(data)
 }
 
 // HangUp says that the host has ended the connection.
@@ -110,11 +118,15 @@ func (c *Conversation) note(outcome Outcome) { c.record.Note(c.to, outcome) }
 func (c *Conversation) protocolOf(first []byte) protocol {
 	switch {
 	case requestLine.Match(first):
-		return newHTTP(c.note)
+		return newHTTP(c)
+	case bytes.HasPrefix(first, []byte(http2.ClientPreface)):
+		return newHTTP2(c)
+	case bytes.HasPrefix(first, []byte{tlsHandshake, 3}):
+		return newTLS(c)
 	case string(first) == postgresTLSRequest:
 		return &postgresOffer{of: c}
 	case len(first) > 8 && bytes.HasPrefix(first, []byte{0, 0}) && bytes.HasPrefix(first[4:], []byte{0, 3}):
 		return &Postgres{Note: c.note}
 	}
-	return &opaque{of: c, handshaking: bytes.HasPrefix(first, []byte{tlsHandshake, 3}), redis: bytes.HasPrefix(first, []byte("*"))}
+	return &opaque{of: c, redis: bytes.HasPrefix(first, []byte("*"))}
 }

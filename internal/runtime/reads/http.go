@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"regexp"
+	"slices"
 	"sync"
 )
 
@@ -17,19 +18,23 @@ var requestLine = regexp.MustCompile(`^[A-Z]+ \S+ HTTP/1\.[01]\r?\n`)
 
 // plainHTTP reads a copy of the answers in HTTP/1.
 type plainHTTP struct {
-	note    func(Outcome)
+	of      *Conversation
 	answers *io.PipeWriter
 	reading sync.WaitGroup
 	asked   bool // the host has said nothing since a request began
 
 	head   sync.Mutex // guards method
 	method string     // of the last request, as far as it decides whether an answer has a body
-	midway bool       // an answer has begun and not ended; it belongs to read until that returns
+
+	// These belong to read until that returns.
+	midway bool           // an answer has begun and not ended
+	tunnel *http.Response // the answer with which another protocol began
+	rest   []byte         // what has been read of that
 }
 
-func newHTTP(note func(Outcome)) *plainHTTP {
+func newHTTP(of *Conversation) *plainHTTP {
 	from, to := io.Pipe()
-	h := &plainHTTP{note: note, answers: to}
+	h := &plainHTTP{of: of, answers: to}
 	h.reading.Go(func() {
 		defer from.Close()
 		h.read(&io.LimitedReader{R: from})
@@ -41,7 +46,6 @@ func (h *plainHTTP) sent(data []byte) {
 	if !requestLine.Match(data) {
 		return
 	}
-	h.received(nil) // which returns once the last answer's head has been read, with its own method
 	h.head.Lock()
 	defer h.head.Unlock()
 	method, _, _ := bytes.Cut(data, []byte(" "))
@@ -50,13 +54,27 @@ func (h *plainHTTP) sent(data []byte) {
 
 func (h *plainHTTP) received(data []byte) {
 	h.asked = false
-	_, _ = h.answers.Write(data) // it fails once there is no more HTTP to read
+	n, _ := h.answers.Write(data)
+	// This returns once those bytes have been dealt with, and fails if there is no more HTTP/1 to read.
+	if _, err := h.answers.Write(nil); err == nil {
+		return
+	}
+	if h.reading.Wait(); h.tunnel == nil {
+		return
+	}
+	if h.of.protocol = nil; h.tunnel.Header.Get("Upgrade") == "h2c" {
+		upgraded := newHTTP2(h.of)
+		h.of.protocol, upgraded.open[1] = upgraded, true // the request that asked for it
+	}
+	if rest := slices.Concat(h.rest, data[n:]); len(rest) > 0 {
+		h.of.receive(rest)
+	}
 }
 
 func (h *plainHTTP) end(open Outcome) {
 	h.answers.Close()
 	if h.reading.Wait(); h.asked || h.midway {
-		h.note(open)
+		h.of.note(open)
 	}
 }
 
@@ -79,8 +97,9 @@ func (h *plainHTTP) read(limited *io.LimitedReader) {
 		if !tunnel && answer.StatusCode < http.StatusOK {
 			continue
 		}
-		if h.note(outcome); tunnel {
-			h.midway = false
+		if h.of.note(outcome); tunnel {
+			h.midway, h.tunnel = false, answer
+			h.rest, _ = from.Peek(from.Buffered())
 			return
 		}
 		limited.N = math.MaxInt64

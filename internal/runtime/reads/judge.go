@@ -52,6 +52,9 @@ func (r *Record) Lacks(revision manifest.Function) string {
 				return fault
 			}
 		}
+		if revision.TriesNewSecret() && h.Answered && shrank(before.Bytes, h.Bytes) {
+			return "so it seems, since its answers cannot be read, and have shrunk with the new secret"
+		}
 		return ""
 	})
 }
@@ -83,7 +86,7 @@ func (r *Record) Accepted(earlier map[string]manifest.HostReads) map[string]mani
 	accepted := map[string]manifest.HostReads{}
 	for to, h := range r.hosts {
 		got := h.HostReads
-		got.Oddities = nil
+		got.Oddities, got.Needed = nil, got.Needed || earlier[to].Needed
 		for _, fault := range slices.Concat(earlier[to].Oddities, h.Oddities, []string{h.outage}) {
 			if fault != "" {
 				got.Oddities = withOddity(got.Oddities, fault)

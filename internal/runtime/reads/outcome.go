@@ -52,3 +52,22 @@ func OfSQLState(code string) Outcome {
 	outage := code == "55P03" || len(code) > 2 && slices.Contains([]string{"08", "28", "40", "53", "57", "58", "XX"}, code[:2])
 	return Outcome{"SQLSTATE " + code, outage}
 }
+
+func ofMySQLError(code int) Outcome {
+	// A database, key, table, column, index, row, routine, trigger or constraint that an earlier start has made.
+	if slices.Contains([]int{1007, 1022, 1050, 1060, 1061, 1062, 1304, 1359, 1826}, code) {
+		return Answered
+	}
+	// Connections, logins, shutdowns, locks, resources, cancellations and timeouts.
+	outage := slices.Contains([]int{1040, 1045, 1053, 1129, 1203, 1205, 1213, 1226, 1317, 1927, 1969, 3024}, code)
+	return Outcome{"MySQL's error " + strconv.Itoa(code), outage}
+}
+
+func ofGRPCStatus(code int) Outcome {
+	const alreadyExists = 6
+	if code == 0 || code == alreadyExists {
+		return Answered
+	}
+	// Those that gRPC's gateways turn into HTTP's 429 or 5xx, but for "unimplemented".
+	return Outcome{"gRPC's status " + strconv.Itoa(code), slices.Contains([]int{2, 4, 8, 13, 14, 15}, code)}
+}

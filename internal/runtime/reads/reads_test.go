@@ -139,15 +139,12 @@ func TestRevisionWithNoRecordFailsOnlyForAnOutage(t *testing.T) {
 	}
 }
 
-func TestErrorUnderTLSThatIsAsLongAsTheDataFailsTheStart(t *testing.T) {
+func TestErrorUnderTLSThatIsExactlyAsLongAsTheDataIsDoubted(t *testing.T) {
 	bug, fn := testenv.KnownBug(t, "K2"), manifest.NewCloned("shop")
-	answered := func(status int) *Record {
-		return script{">\x16\x03\x01\x00\x01h", ">" + sealed(200), "<" + sealed(len(answer(status)))}.play(99)
-	}
-	if fn.Start.Reads = answered(200).Accepted(nil); !fn.Start.Reads["host:1"].Answered {
+	if fn.Start.Reads = underTLS(len(answer(200))).Accepted(nil); !fn.Start.Reads["host:1"].Answered {
 		t.Fatal("the first answer was not recorded")
 	}
-	if answered(503).WorseThan(fn) == "" {
+	if now := underTLS(len(answer(503))); now.WorseThan(fn) == "" && len(now.Doubts(fn)) == 0 {
 		bug.Errorf("the start would be published")
 	}
 }

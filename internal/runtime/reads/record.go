@@ -21,6 +21,9 @@ const (
 
 // A Record follows one start. It is safe for concurrent use, and a nil one notes nothing.
 type Record struct {
+	withheld string // see TryWithout
+	over     func() // if not nil, it is called once the start is over
+
 	mu     sync.Mutex // guards the rest
 	hosts  map[string]*host
 	open   map[*Conversation]struct{}
@@ -30,6 +33,7 @@ type Record struct {
 type host struct {
 	manifest.HostReads
 	outage string // the first, if any
+	unread bool   // the node cannot tell what some of its answers were
 }
 
 type recordKey struct{}
@@ -52,7 +56,7 @@ func (r *Record) Begin() {
 	if r == nil {
 		return
 	}
-	r.Seal()
+	r.seal()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hosts, r.open, r.sealed = map[string]*host{}, map[*Conversation]struct{}{}, false
@@ -63,6 +67,12 @@ func (r *Record) Seal() {
 	if r == nil {
 		return
 	}
+	if r.seal(); r.over != nil {
+		r.over()
+	}
+}
+
+func (r *Record) seal() {
 	r.mu.Lock()
 	open := slices.Collect(maps.Keys(r.open))
 	r.open = nil

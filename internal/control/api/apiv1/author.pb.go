@@ -696,8 +696,10 @@ type Secret struct {
 	Updated *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=updated,proto3" json:"updated,omitempty"`
 	// Functions whose manifests name it, in any revision that can take traffic.
 	UsedBy []string `protobuf:"bytes,4,rep,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
-	// Functions whose main revision has a former value in its snapshot.
+	// Functions that may still serve with a former value.
 	FormerValueIn []string `protobuf:"bytes,5,rep,name=former_value_in,json=formerValueIn,proto3" json:"former_value_in,omitempty"`
+	// In a list, the nodes that did not answer, and whose instances of those may have it.
+	SilentNodes   []string `protobuf:"bytes,6,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *Secret) GetUsedBy() []string {
 func (x *Secret) GetFormerValueIn() []string {
 	if x != nil {
 		return x.FormerValueIn
+	}
+	return nil
+}
+
+func (x *Secret) GetSilentNodes() []string {
+	if x != nil {
+		return x.SilentNodes
 	}
 	return nil
 }
@@ -1138,13 +1147,14 @@ const file_forktree_v1_author_proto_rawDesc = "" +
 	"\x16DeleteFunctionResponse\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12:\n" +
 	"\vunreachable\x18\x02 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\x127\n" +
-	"\bstranded\x18\x03 \x03(\v2\x1b.forktree.v1.StrandedRightsR\bstranded\"\xad\x01\n" +
+	"\bstranded\x18\x03 \x03(\v2\x1b.forktree.v1.StrandedRightsR\bstranded\"\xd0\x01\n" +
 	"\x06Secret\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x124\n" +
 	"\aupdated\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aupdated\x12\x17\n" +
 	"\aused_by\x18\x04 \x03(\tR\x06usedBy\x12&\n" +
-	"\x0fformer_value_in\x18\x05 \x03(\tR\rformerValueIn\"q\n" +
+	"\x0fformer_value_in\x18\x05 \x03(\tR\rformerValueIn\x12!\n" +
+	"\fsilent_nodes\x18\x06 \x03(\tR\vsilentNodes\"q\n" +
 	"\x10SetSecretRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fB\x03\x80\x01\x01R\x05value\x12.\n" +

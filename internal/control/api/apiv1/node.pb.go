@@ -129,8 +129,10 @@ type NodeStatusResponse struct {
 	WithoutEtcd bool `protobuf:"varint,80,opt,name=without_etcd,json=withoutEtcd,proto3" json:"without_etcd,omitempty"`
 	// By snapshot: why the node's last attempt to replace it with one from a fresh start failed.
 	RepublishFailures map[string]string `protobuf:"bytes,50,rep,name=republish_failures,json=republishFailures,proto3" json:"republish_failures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Functions of which it may be running a start for a renewal or a new secret.
+	Republishing  []string `protobuf:"bytes,151,rep,name=republishing,proto3" json:"republishing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatusResponse) Reset() {
@@ -383,6 +385,13 @@ func (x *NodeStatusResponse) GetWithoutEtcd() bool {
 func (x *NodeStatusResponse) GetRepublishFailures() map[string]string {
 	if x != nil {
 		return x.RepublishFailures
+	}
+	return nil
+}
+
+func (x *NodeStatusResponse) GetRepublishing() []string {
+	if x != nil {
+		return x.Republishing
 	}
 	return nil
 }
@@ -2017,7 +2026,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"T\n" +
 	"\x11NodeStatusRequest\x12#\n" +
 	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\x12\x1a\n" +
-	"\bfunction\x18\x02 \x01(\tR\bfunction\"\xb8\v\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\"\xdd\v\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x19\n" +
@@ -2055,7 +2064,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03now\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12 \n" +
 	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12!\n" +
 	"\fwithout_etcd\x18P \x01(\bR\vwithoutEtcd\x12e\n" +
-	"\x12republish_failures\x182 \x03(\v26.forktree.v1.NodeStatusResponse.RepublishFailuresEntryR\x11republishFailures\x1aX\n" +
+	"\x12republish_failures\x182 \x03(\v26.forktree.v1.NodeStatusResponse.RepublishFailuresEntryR\x11republishFailures\x12#\n" +
+	"\frepublishing\x18\x97\x01 \x03(\tR\frepublishing\x1aX\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.forktree.v1.FunctionStateR\x05value:\x028\x01\x1aD\n" +

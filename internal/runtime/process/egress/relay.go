@@ -252,6 +252,10 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		g.refuse(first)
 		return
 	}
+	if c.said.Withheld() {
+		g.refuse(first)
+		return
+	}
 	if c.callee != "" {
 		s.serveCalls(c, g, first)
 		return

@@ -1,9 +1,18 @@
 // Sells at the price that it read as it started. It also calls any host that the answer names, and carries on if it gets none.
 const text = async (url) => (await fetch(url, { headers: { connection: 'close' } })).text();
 
-text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
-  const [cents, other] = answer.split(' ');
+const fs = require('fs');
+if (fs.existsSync('/run/secrets/key')) process.env.KEY ??= fs.readFileSync('/run/secrets/key', 'utf8');
+if (process.env.KEY === 'invalid') process.exit(1);
+if (process.env.KEY === 'hanging') process.env.START_MS = 600_000;
+
+text(process.env.PRICES).catch(() => (process.env.EXITS ? process.exit(1) : 'nothing')).then(async (answer) => {
+  const [cents, other, lingers] = answer.split(' ');
+  if (lingers) process.on('SIGTERM', () => {});
   if (other) await text(other);
-  const shop = require('http').createServer((_, response) => response.end(`${process.env.CODE} ${cents}${process.env.KEY ?? ''}`));
+  const shop = require('http').createServer((request, response) => {
+    if (request.url === '/after-clone') setTimeout(() => response.end(), Number(process.env.HOOK_MS));
+    else response.end(`${process.env.CODE} ${cents}${process.env.KEY ?? ''}`);
+  });
   setTimeout(() => shop.listen(process.env.PORT), Number(process.env.START_MS ?? 0));
 });

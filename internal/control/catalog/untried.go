@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/snapshot"
+)
+
+// holdsOnceItServes has a revision that gains traffic start with its secrets' present values. It may return to a former
+// value only if operators still have to keep one valid, because the revisions that had the traffic are on a former one too.
+func (v *View) holdsOnceItServes(spec manifest.Function, before Function) *manifest.HeldSecrets {
+	rotated := v.RotatedSince(spec)
+	if len(rotated) == 0 {
+		return spec.Holds
+	}
+	holds := spec.Holds.WithReplaced(rotated)
+	for _, name := range rotated {
+		keepsValid := func(r Revision) bool {
+			return r.Percent > 0 && slices.Contains(v.RotatedSince(r.Spec), name) &&
+				!(r.Spec.Holds.MayBeRevoked(name) && r.Spec.Holds.SetAt[name].Equal(holds.SetAt[name]))
+		}
+		if !spec.Holds.MayBeRevoked(name) && slices.ContainsFunc(before.Revisions(), keepsValid) {
+			holds.Untried = append(holds.Untried, name)
+		}
+	}
+	return holds
+}
+
+// KeepFormerSecrets follows a start of the snapshot's revision that did not work with the new values that were
+// untried. Its instances get the snapshot's own again, as do those of any revision whose rotation has failed.
+func (c *Catalog) KeepFormerSecrets(ctx context.Context, function string, id snapshot.ID) error {
+	return c.updateFleet(ctx, []string{functionKey(function)}, func(r *reading) ([]clientv3.Op, error) {
+		f, err := r.function(function)
+		failed, kept := f.RevisionOf(id)
+		if err != nil || !kept || !failed.Spec.TriesNewSecret() {
+			return nil, err
+		}
+		f.editSecrets(func(number int64, spec manifest.Function) *manifest.HeldSecrets {
+			if number != failed.Number {
+				return spec.Holds
+			}
+			return spec.Holds.WithoutUntried()
+		})
+		return []clientv3.Op{putFunction(functionKey(function), f)}, nil
+	})
+}
