@@ -5,9 +5,9 @@ import "time"
 const (
 	// notice is long enough for a node's report to reach whoever waits for a total.
 	notice = 300 * time.Millisecond
-	// coldNotice is also long enough for a spare right to come from another site, so that a replica can start beside its predecessor.
+	// coldNotice is also long enough for a spare right to come from another site, so that a slow start can run beside its predecessor.
 	coldNotice = 3 * time.Second
-	// stayPatience, and the time of two starts, is how long a node's last replica waits for other nodes to replace theirs.
+	// stayPatience, and the time of two starts, is how long a node's last instance waits for other nodes to replace theirs.
 	stayPatience = 12 * time.Second
 
 	// longestGrace is the most for which streams can hold a release up, and leave it time before takeover.Limit.
@@ -55,11 +55,11 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	}
 	m.atOnce = m.pace(now - r.outgoingSince)
 	wait := notice
-	if m.Cold {
+	if m.Cold || m.CostlyForks || m.StartTime >= SlowStart {
 		wait = coldNotice
 	}
 	wait = max(wait, streamsWait(m.StreamGrace)) // they get it while their instance still serves, since its successor cannot start meanwhile
-	if m.Cold && m.Stay && m.Outdated == 1 && m.Main.Open+m.Canary.Open == 0 {
+	if m.Stay && m.Outdated == 1 && m.Main.Open+m.Canary.Open == 0 {
 		wait += stayPatience + 2*m.StartTime
 	}
 	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+wait

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyANodesLastReplicaStaysAndNotForEver(t *testing.T) {
+func TestOnlyANodesLastInstanceStaysAndNotForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		mix  Mix
 		ends time.Duration
@@ -14,7 +14,7 @@ func TestOnlyANodesLastReplicaStaysAndNotForEver(t *testing.T) {
 		"not needed":      {Mix{Outdated: 1, Cold: true}, coldNotice},
 		"one of two":      {Mix{Outdated: 2, Cold: true, Stay: true}, coldNotice},
 		"has a successor": {Mix{Outdated: 1, Main: Group{Open: 1}, Cold: true, Stay: true}, coldNotice},
-		"clone":           {Mix{Outdated: 1, Stay: true}, notice},
+		"clone":           {Mix{Outdated: 1, Stay: true}, coldNotice + stayPatience + 2*time.Second},
 	} {
 		m := c.mix
 		m.Live = m.Outdated + m.Main.Open
