@@ -13,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/connlimit"
 	"github.com/forktree/forktree/internal/memory/depot"
 	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/serve/gateway"
@@ -40,6 +41,7 @@ type drainer struct {
 	gateway    *gateway.Gateway
 	peers      *api.Peers
 	loop       *loop
+	permits    *connlimit.Limiter
 
 	phase    atomic.Int32
 	stopping atomic.Bool // the node has been told to stop, and cannot resume
@@ -61,6 +63,8 @@ type drain struct {
 	settledAt atomic.Pointer[time.Time]
 	emptied   chan struct{}
 	ended     chan struct{}
+	// reached are the hosts that have taken a connection. None gets a second, since MySQL bans clients that keep hanging up.
+	reached map[string]bool
 }
 
 func (dr *drainer) reached(p rules.Phase) bool { return rules.Phase(dr.phase.Load()) >= p }
@@ -134,7 +138,7 @@ func (dr *drainer) begin() *drain {
 	defer dr.mu.Unlock()
 	if dr.current == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		d := &drain{began: time.Now(), cancel: cancel, emptied: make(chan struct{}), ended: make(chan struct{})}
+		d := &drain{began: time.Now(), cancel: cancel, emptied: make(chan struct{}), ended: make(chan struct{}), reached: map[string]bool{}}
 		d.waitingFor.Store(new("etcd"))
 		dr.current = d
 		dr.gateway.SetDraining(true)
@@ -169,18 +173,21 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 	await("another voter to lead etcd", catalogPatience, func() bool { return !dr.catalog.YieldLeadership() })
 	announced := dr.announce(ctx)
 	if len(*dr.loop.functions.Load()) > 0 {
+		watching, stopWatching := context.WithCancel(ctx)
+		go dr.watchPermits(watching)
 		pause(2 * rules.PlanningRound) // one for new planners to take over
 		await("other nodes to get its images", rules.ImagePatience, func() bool { return !dr.loop.expecting() })
 		for ctx.Err() == nil && !poll.Closed(dr.catalog.Done()) {
 			relieved, patience := dr.loop.watchRelief()
 			await("its instances' successors to be ready", patience, relieved)
-			obstacle := dr.obstacle(ctx)
+			obstacle := dr.obstacle(ctx, d)
 			if obstacle == "" {
 				break
 			}
-			for d.waitingFor.Store(&obstacle); pause(rules.PlanningRound) && dr.obstacle(ctx) == obstacle; {
+			for d.waitingFor.Store(&obstacle); pause(rules.PlanningRound) && dr.obstacle(ctx, d) == obstacle; {
 			}
 		}
+		stopWatching()
 		dr.enter(rules.Unlisted)
 		pause(rules.PlanningRound)
 	}
@@ -218,7 +225,7 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 }
 
 // obstacle words what must happen before the node may end its instances, however long that takes. A node that stops has none.
-func (dr *drainer) obstacle(ctx context.Context) string {
+func (dr *drainer) obstacle(ctx context.Context, d *drain) string {
 	if dr.stopping.Load() {
 		return ""
 	}
@@ -230,7 +237,7 @@ func (dr *drainer) obstacle(ctx context.Context) string {
 	if len(dr.recipients(ctx)) == 0 {
 		return "another node to be in service"
 	}
-	return ""
+	return dr.lackOfSuccessors(ctx, d)
 }
 
 func (dr *drainer) holdsAWholeQuota() bool {

@@ -147,7 +147,7 @@ func Run(ctx context.Context, config Config) error {
 	n.peers = api.NewPeers(n.dialer(api.Protocol))
 	n.drainer = &drainer{
 		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,
-		catalog: n.catalog, depot: n.depot, gateway: n.gateway, peers: n.peers, loop: n.loop,
+		catalog: n.catalog, depot: n.depot, gateway: n.gateway, peers: n.peers, loop: n.loop, permits: permits,
 	}
 	n.loop.start(&dispatch.Node{
 		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room), Spares: n.StandbyLimit > 0 && !n.ReserveOnly,

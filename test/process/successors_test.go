@@ -2,7 +2,9 @@ package process_test
 
 import (
 	"fmt"
+	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,50 +18,123 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
+
+// A leaver is a node with the only instance of a server, which needs a greeting on each of some connections as it starts.
+type leaver struct {
+	*local.Node
+	cluster  *local.Cluster
+	function string
+	host     net.Listener
+	down     atomic.Bool // the host hangs up
+}
+
+func (l *leaver) listen(t *testing.T, address string) {
+	host, err := net.Listen("tcp", address)
+	check(t, err)
+	t.Cleanup(func() { host.Close() })
+	l.host = host
+	go func() {
+		for conn, err := host.Accept(); err == nil; conn, err = host.Accept() {
+			go func() {
+				if !l.down.Load() {
+					fmt.Fprint(conn, 1)
+					_, _ = io.Copy(io.Discard, conn)
+				}
+				conn.Close()
+			}()
+		}
+	}()
+}
+
+func newLeaver(t *testing.T, quota, connections, limit int, heldOn ...string) *leaver {
+	l := &leaver{}
+	l.listen(t, "127.0.0.1:0")
+	port := l.host.Addr().(*net.TCPAddr).Port
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["BEFORE"] = fmt.Sprintf(`socket.kept = [socket.create_connection(("localhost", %d), 20) for _ in range(%d)]
+assert all(c.recv(1) for c in socket.kept)`, port, connections)
+	fn.AllowHosts, fn.Clone, fn.Quota, fn.Min = []string{fmt.Sprint("localhost:", port)}, manifest.New("").Clone, quota, 1
+	if limit > 0 {
+		fn.ConnectionLimits = map[string]int{fn.AllowHosts[0]: limit}
+	}
+	cluster := clustertest.Start(t, local.Config{Sites: []int{3}})
+	clustertest.Deploy(t, cluster, fn, artifact)
+	l.cluster, l.function = cluster, fn.Name
+	if len(heldOn) > 0 {
+		_, err := cluster.Client().Scale(t.Context(), trial.Hold(fn.Name, 1, heldOn...))
+		check(t, err)
+	}
+	clustertest.Eventually(t, func() error {
+		var all []*apiv1.Instance
+		for _, node := range cluster.Nodes {
+			status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+			if err != nil {
+				return err
+			}
+			all = append(all, status.Instances...)
+		}
+		if len(all) != 1 || !all[0].Ready || len(heldOn) > 0 && all[0].Node != heldOn[0] {
+			return fmt.Errorf("the instances are %v", all)
+		}
+		l.Node = cluster.Node(all[0].Node)
+		return nil
+	})
+	return l
+}
+
+func (l *leaver) drain(t *testing.T, within time.Duration) error {
+	_, err := l.Client().Drain(t.Context(), &apiv1.DrainRequest{Name: l.Name, Force: true, Within: durationpb.New(within)})
+	return err
+}
 
 func TestDrainKeepsAnInstanceWhoseSuccessorsFailToStart(t *testing.T) {
 	t.Parallel()
-	prices, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer prices.Close()
-	var down atomic.Bool
-	go func() {
-		for conn, err := prices.Accept(); err == nil; conn, err = prices.Accept() {
-			if !down.Load() {
-				fmt.Fprint(conn, 1)
-			}
-			conn.Close()
-		}
-	}()
-	port := prices.Addr().(*net.TCPAddr).Port
-	fn, artifact := processtest.Unruly(t)
-	fn.Env["BEFORE"] = fmt.Sprintf(`assert socket.create_connection(("localhost", %d), 20).recv(1)`, port)
-	fn.AllowHosts, fn.Clone, fn.Quota, fn.Min = []string{fmt.Sprint("localhost:", port)}, manifest.New("").Clone, 6, 1
-	cluster := clustertest.Start(t, local.Config{Sites: []int{3}})
-	clustertest.Deploy(t, cluster, fn, artifact)
-	leaving := cluster.Node("s0-n2")
-	_, err = cluster.Client().Scale(t.Context(), trial.Hold(fn.Name, 1, leaving.Name))
-	check(t, err)
-	clustertest.Eventually(t, func() error {
-		for _, node := range cluster.Nodes {
-			status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
-			if err != nil || len(status.Instances) > 0 != (node == leaving) {
-				return fmt.Errorf("%s has %v, %v", node.Name, status.GetInstances(), err)
-			}
-		}
-		return nil
-	})
-	drain := func(within time.Duration) error {
-		_, err := leaving.Client().Drain(t.Context(), &apiv1.DrainRequest{Name: leaving.Name, Force: true, Within: durationpb.New(within)})
-		return err
-	}
-
-	down.Store(true)
-	if err := drain(8 * time.Second); err == nil || !strings.Contains(err.Error(), "still draining") {
+	l := newLeaver(t, 6, 1, 0, "s0-n2")
+	l.down.Store(true)
+	if err := l.drain(t, 8*time.Second); err == nil || !strings.Contains(err.Error(), "still draining") {
 		t.Fatalf("with no successor, the drain ended with %v", err)
 	}
-	check(t, differs(python(t, leaving.GatewayURL(), "answer = 1"), "1"))
-	down.Store(false)
-	check(t, drain(2*time.Minute))
+	check(t, differs(python(t, l.GatewayURL(), "answer = 1"), "1"))
+	l.down.Store(false)
+	check(t, l.drain(t, 2*time.Minute))
+}
+
+func TestDrainEndsAnInstanceWhosePermitsItsSuccessorNeeds(t *testing.T) {
+	t.Parallel()
+	l := newLeaver(t, 6, 4, 6)
+	check(t, l.drain(t, time.Minute))
+	clustertest.Eventually(t, func() error {
+		tree, err := l.cluster.Client().Tree(t.Context(), l.function)
+		if err == nil && !slices.ContainsFunc(tree.Instances, (*apiv1.Instance).GetReady) {
+			return fmt.Errorf("the instances are %v", tree.Instances)
+		}
+		return err
+	})
+}
+
+func TestDrainKeepsTheOnlyRightsInstanceWhileItsHostIsDown(t *testing.T) {
+	t.Parallel()
+	l := newLeaver(t, 1, 1, 0)
+	l.host.Close()
+	clustertest.Eventually(t, func() error {
+		err := l.drain(t, 3*time.Second)
+		if err == nil {
+			t.Fatal("the drain has ended the last instance")
+		} else if strings.Contains(err.Error(), "to be reachable") {
+			return nil
+		}
+		return err
+	})
+	check(t, differs(python(t, l.GatewayURL(), "answer = 1"), "1"))
+
+	bug := testenv.KnownBug(t, "J1580")
+	l.down.Store(true)
+	l.listen(t, l.host.Addr().String())
+	if l.drain(t, 20*time.Second) == nil {
+		bug.Errorf("the drain has ended the last instance while its host took connections, but failed calls")
+	}
+	l.down.Store(false)
+	check(t, l.drain(t, 2*time.Minute))
 }

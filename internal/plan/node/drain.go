@@ -68,6 +68,9 @@ func (n *Node) Expecting() bool {
 	})
 }
 
+// SetInTheWay says whether the instances here hold something without which their successors cannot start. A drain then waits for none.
+func (f *Function) SetInTheWay(inTheWay bool) { f.inTheWay = inTheWay }
+
 // WatchRelief returns a check that other nodes have taken over from this one's instances.
 func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 	functions := slices.Collect(n.eachDeployed)
@@ -75,7 +78,7 @@ func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 	return func(now time.Duration) bool {
 		all := true
 		for i, f := range functions {
-			all = reliefs[i].Check(now, f.pool.Status().Ready, f.outlook) && all
+			all = (reliefs[i].Check(now, f.pool.Status().Ready, f.outlook) || f.inTheWay) && all
 		}
 		return all
 	}
@@ -84,7 +87,7 @@ func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 // Irreplaceable names a function whose instances here have successors that fail to start, or returns "".
 func (n *Node) Irreplaceable() string {
 	for f := range n.eachDeployed {
-		if f.outlook.SuccessorsFail(f.pool.Status().Ready) {
+		if f.outlook.SuccessorsFail(f.pool.Status().Ready) && !f.inTheWay {
 			return f.name
 		}
 	}

@@ -61,6 +61,7 @@ type Function struct {
 	outlook   plan.Outlook
 	claims    plan.Claims
 	unhurried bool          // as in plan.Order
+	inTheWay  bool          // see SetInTheWay
 	routes    *route.Table  // nil at first
 	reachedAt time.Duration // when reachesInstances last held
 

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/outbound"
+	"github.com/forktree/forktree/internal/sys/poll"
+)
+
+// Some successors cannot start until a draining node's instances have ended, since those hold the connection permits or the rights.
+
+const (
+	// A successor lacks permits if it is not ready after twice its usual start and permitSlack,
+	// and none has been free within permitSlack.
+	permitSlack = 3 * time.Second
+	permitPoll  = 250 * time.Millisecond
+	// hostPatience is for a host to accept a connection.
+	hostPatience = 3 * time.Second
+)
+
+// watchPermits tells the rules of each function whose successors wait for permits that this node holds, until ctx ends.
+func (dr *drainer) watchPermits(ctx context.Context) {
+	neededSince, fullAt := map[*function]time.Time{}, map[string]time.Time{}
+	for ok := true; ok; ok = poll.Sleep(ctx, permitPoll) {
+		for _, host := range dr.permits.Contended(ctx) {
+			fullAt[host] = time.Now()
+		}
+		dr.loop.do(func() {
+			for _, f := range *dr.loop.functions.Load() {
+				spec, inTheWay := f.record.Spec, false
+				if o := f.rules.Outlook(); neededSince[f].IsZero() && (o.Starting+o.Overdue > 0 || o.Refusal != "") {
+					neededSince[f] = time.Now()
+				}
+				late := !neededSince[f].IsZero() && time.Since(neededSince[f]) > 2*spec.Start.Took+permitSlack
+				for host, at := range fullAt {
+					inTheWay = inTheWay || late && time.Since(at) < permitSlack && outbound.LimitOf(spec.ConnectionLimits, host) > 0
+				}
+				f.rules.SetInTheWay(inTheWay)
+			}
+		})
+	}
+}
+
+// lackOfSuccessors words what the successors of a function's last instances would lack, as far as that shows without a start.
+func (dr *drainer) lackOfSuccessors(ctx context.Context, d *drain) string {
+	var last []manifest.Function
+	dr.loop.do(func() {
+		for _, f := range *dr.loop.functions.Load() {
+			if o := f.rules.Outlook(); f.pool.Status().Ready > 0 && o.Lasting == 0 && o.FleetWanted > 0 {
+				last = append(last, f.record.Spec)
+			}
+		}
+	})
+	const advice = "; `forktree node stop` ends its last instance regardless"
+	for _, spec := range last {
+		if gone := dr.catalog.View().DeletedSince(spec); len(gone) > 0 {
+			return fmt.Sprintf("the secret %s to be set, without which %s cannot start again", gone[0], spec.Name) + advice
+		}
+		if spec.ClonedAt(dr.loop.clock.Now()) && spec.AfterClone == "" { // the snapshot has what start-up read
+			continue
+		}
+		if host := d.unreachableHost(ctx, spec); host != "" {
+			return fmt.Sprintf("%s to be reachable, which %s reads as it starts", host, spec.Name) + advice
+		}
+	}
+	return ""
+}
+
+// unreachableHost names one that answered the function's start, and now takes no connection.
+// It leaves alone those to which a connection needs a permit.
+func (d *drain) unreachableHost(ctx context.Context, spec manifest.Function) string {
+	for _, target := range slices.Sorted(maps.Keys(spec.Start.Reads)) {
+		_, isCall := manifest.Callee(target)
+		isHost := !isCall && outbound.Lists(spec.AllowHosts, target)
+		if !isHost || !spec.Start.Reads[target].Answered || d.reached[target] || outbound.LimitOf(spec.ConnectionLimits, target) > 0 {
+			continue
+		}
+		conn, err := (&net.Dialer{Timeout: hostPatience}).DialContext(ctx, "tcp", target)
+		if err != nil {
+			return target
+		}
+		conn.Close()
+		d.reached[target] = true
+	}
+	return ""
+}
