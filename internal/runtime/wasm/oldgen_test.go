@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -333,6 +334,49 @@ func TestRefreshOfAFewValuesCollectsNothing(t *testing.T) {
 	before, after := count(t, s.clone(t), "cycles"), count(t, s.refreshed(t, "put 0 0 1").clone(t), "cycles")
 	if after != before {
 		t.Errorf("there were %d cycles, each of which changes pages all over the image", after-before)
+	}
+}
+
+// listSubject is the guest in testdata/list, whose 50 MB take most of its memory.
+func listSubject(t *testing.T) subject {
+	t.Helper()
+	fn := manifest.NewCloned("list")
+	fn.Timeout, fn.MemoryLimitBytes = patience, 72<<20
+	module, err := wasm.Build(t.Context(), "testdata/list", fn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newSubject(t, fn, module)
+}
+
+func TestRefreshesGrowASnapshotOnlyByWhatTheyKeep(t *testing.T) {
+	t.Parallel()
+	const refreshes, mostKBEach = 10, 24 // each keeps 3 KB
+	deployed := listSubject(t)
+	for _, input := range []string{"", "collect"} {
+		var before, after int
+		s := deployed.refreshed(t, input).refreshed(t, input)
+		scan(t, s.clone(t), "/", &before)
+		for range refreshes {
+			s = s.refreshed(t, input)
+		}
+		if scan(t, s.clone(t), "/", &after); after-before > refreshes*mostKBEach {
+			t.Errorf("each refresh with the input %q added %d KB", input, (after-before)/refreshes)
+		}
+	}
+}
+
+func TestCloneReloadsAListThatTakesMostOfItsMemory(t *testing.T) {
+	t.Parallel()
+	s := listSubject(t)
+	for range 10 {
+		clone := s.clone(t)
+		get(t, clone, "/")
+		get(t, clone, "/reload")
+		if get(t, clone, "/"); poll.Closed(clone.Retiring()) {
+			t.Fatal("it came so near its limit that it asked to be replaced")
+		}
+		end(clone)
 	}
 }
 

@@ -1,7 +1,7 @@
 // The snapshot's heap as an old generation.
 //
 // All clones of a snapshot share its pages, and a lazy clone may not have them yet. So the spans that are in use at
-// the snapshot are frozen: nothing is allocated in them, and they are neither marked nor swept. An old object can
+// the snapshot are frozen: a clone allocates nothing in them, and they are neither marked nor swept. An old object can
 // point to a young one only if its page was written, which the host knows since that made a private copy.
 // Those pages are roots.
 //
@@ -38,7 +38,15 @@ func (set *pageSet) add(s *mspan) {
 	}
 }
 
+func (set *pageSet) remove(s *mspan) {
+	for page := s.base() / pageSize; page < s.base()/pageSize+s.npages; page++ {
+		set[page/8] &^= 1 << (page % 8)
+	}
+}
+
 var oldPages, oldPointerPages pageSet
+
+var bitsLists = [...]**gcBitsArena{&gcBitsArenas.next, &gcBitsArenas.current, &gcBitsArenas.previous}
 
 var oldGen struct {
 	end   uintptr // above all old spans; 0 unless the heap is frozen
@@ -48,7 +56,10 @@ var oldGen struct {
 	adopted              bool
 	liveBytes, scanBytes uint64
 
-	bits *gcBitsArena // hold the old spans' bitmaps, so they must not be recycled
+	bits [len(bitsLists)]*gcBitsArena // hold the old spans' bitmaps, so a clone's cycles must not recycle them
+
+	// roomy lists the old spans that are worth allocating in. Without it, each refresh would leave one more of each size nearly empty.
+	roomy [numSpanClasses]*mspan
 
 	// Arenas with only old spans are left out of mheap_.heapArenas, or each cycle would write to their headers.
 	dormant [linearArenas]bool
@@ -74,6 +85,9 @@ func adoptHeap() {
 		}
 		c := &gcController
 		oldGen.adopted, oldGen.liveBytes, oldGen.scanBytes = true, c.heapLive.Load(), c.heapScan.Load()
+		for i, list := range bitsLists {
+			oldGen.bits[i], *list = *list, nil
+		}
 		c.heapLive.Store(0)
 		c.heapScan.Store(0)
 		c.heapMarked, c.lastHeapScan = 0, 0
@@ -108,9 +122,6 @@ func freezeSpans() {
 			}
 		}
 	}
-	for _, list := range [...]**gcBitsArena{&gcBitsArenas.next, &gcBitsArenas.current, &gcBitsArenas.previous} {
-		moveBitsArenas(&oldGen.bits, list)
-	}
 
 	awake := oldGen.arenas[:0]
 	for _, ai := range mheap_.heapArenas {
@@ -137,6 +148,24 @@ func freezeSpan(s *mspan) {
 	arena, i, bit := pageIndexOf(s.base())
 	arena.pageInUse[i] &^= bit
 	arena.pageSpecials[i] &^= bit
+
+	if s.nelems-s.allocCount > s.nelems/8 {
+		s.next, oldGen.roomy[s.spanclass] = oldGen.roomy[s.spanclass], s
+	}
+}
+
+// reopenSpan comes before the allocator looks for a span. Outside a clone nothing is shared, so an old one will do.
+func reopenSpan(class spanClass) {
+	s := oldGen.roomy[class]
+	if s == nil || oldGen.adopted {
+		return
+	}
+	oldGen.roomy[class] = s.next
+	oldPages.remove(s)
+	oldPointerPages.remove(s)
+	oldGen.pages -= s.npages
+	wakeArena(arenaIndex(s.base()))
+	thawSpan(s)
 }
 
 // isAllOld reports whether a collection has nothing to do in an arena.
@@ -187,7 +216,10 @@ func thaw() {
 	for ai := range oldGen.dormant {
 		wakeArena(arenaIdx(ai))
 	}
-	moveBitsArenas(&gcBitsArenas.next, &oldGen.bits)
+	for i := range oldGen.bits {
+		moveBitsArenas(&gcBitsArenas.next, &oldGen.bits[i])
+	}
+	clear(oldGen.roomy[:])
 	clear(oldPages[:])
 	clear(oldPointerPages[:])
 
@@ -209,7 +241,7 @@ func thawSpan(s *mspan) {
 		arena.pageSpecials[i] |= bit
 	}
 	mheap_.pagesInUse.Add(s.npages)
-	s.sweepgen = mheap_.sweepgen
+	s.sweepgen, s.next = mheap_.sweepgen, nil
 	if c := &mheap_.central[s.spanclass].mcentral; s.allocCount < s.nelems {
 		c.partialSwept(s.sweepgen).push(s)
 	} else {

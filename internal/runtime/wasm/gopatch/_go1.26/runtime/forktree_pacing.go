@@ -29,6 +29,8 @@ var pacing struct {
 	allocatedAtLook uint64 // when isStale last read the clock
 	isStale         bool   // what it found
 
+	isBehind bool // the running cycle has let the heap take half of the room that was left
+
 	unreleasable uint64 // the free memory that was last found in pieces too small to give back
 }
 
@@ -78,6 +80,13 @@ func fitHeapGoal(goal uint64) uint64 {
 // fitOvershoot bounds how far a cycle that is behind lets the heap grow.
 func fitOvershoot(goal int64) int64 {
 	return min(goal, int64(max(heapRoom(), gcController.heapGoal())))
+}
+
+// noteLag comes whenever the heap grows during a cycle. Go sells allocation for the work that it expects. Where that was too little,
+// as in a clone's first cycle, one assist buys more than there is room for, and with one thread no other worker ends the cycle.
+func noteLag(live uint64) {
+	c := &gcController
+	pacing.isBehind = live > max(c.heapGoal(), (c.heapMarked+heapRoom())/2)
 }
 
 // mayLimitCPU reports whether the collector may fall behind to save time. That is for a limit that is only a wish.
