@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/image"
@@ -35,7 +36,7 @@ type function struct {
 	record       catalog.Function
 	main, canary *revision // nil if there is none
 	parcels      []quota.Parcel
-	readied      *image.Image // the one that the runtime was last told of
+	readied      weak.Pointer[image.Image] // the one that the runtime was last told of
 	giving       bool
 	dismissed    bool // it was deleted, and may still have instances
 	copySearch   copySearch

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"weak"
+
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/instances"
@@ -42,10 +44,10 @@ func (p poolPort) makeReady() {
 		return
 	}
 	img := p.loop.depot.Peek(p.main.id)
-	if img != nil && img != p.readied {
+	if img != nil && img != p.readied.Value() {
 		readier.Ready(img)
 	}
-	p.readied = img
+	p.readied = weak.Make(img)
 }
 
 func (p poolPort) source(from *rules.Source) *dispatch.Source {

@@ -9,7 +9,7 @@ import (
 // A meter follows the processor time of a pool's ready instances.
 type meter struct {
 	at     time.Time
-	clocks map[*instance]*clock
+	clocks map[string]*clock // by id, since they outlast the last instance
 }
 
 type clock struct {
@@ -34,16 +34,16 @@ func (p *Pool) allowance() pool.Allowance {
 // of a process's processor time. Only one goroutine may call it, about every pool.MeasureEvery.
 func (p *Pool) Measure(newClock func(pid int) func() time.Duration) {
 	before, used := p.meter, time.Duration(0)
-	p.meter = meter{time.Now(), map[*instance]*clock{}}
+	p.meter = meter{time.Now(), map[string]*clock{}}
 	for _, in := range p.readyInstances() {
-		c := before.clocks[in]
+		c := before.clocks[in.ID]
 		if c == nil {
 			c = &clock{read: newClock(in.PID)}
 			c.last = c.read()
 		}
 		now := c.read()
 		used += max(0, now-c.last)
-		c.last, p.meter.clocks[in] = now, c
+		c.last, p.meter.clocks[in.ID] = now, c
 	}
 	if before.at.IsZero() {
 		return
