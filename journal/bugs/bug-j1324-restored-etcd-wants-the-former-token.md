@@ -1,17 +1,15 @@
-# J1324: no node starts on an external etcd that is restored from before a change of the join token
+# J1324: no node started on an external etcd that was restored from before a change of the join token
 
-Open. Found by a model trying to break the fixes.
+**Found by** a model trying to break the fixes.
 
-**How it showed.** Three nodes use an external etcd. Deploy a server, and save etcd. Change the join token by the recipe, and
-discard the old one once `status` succeeds. Stop the nodes, restore etcd, and start them, one with `--recover-catalog`. All exit
-with "this node's join token is not the cluster's", though all have the same token, and their stored copies are under it. Both of
-two runs showed it. At a219218a, or with a backup from after the change, the function serves again.
+**How it showed.** Save an external etcd, change the join token by the recipe, and discard the old one. Restore etcd, and start the
+nodes, one with `--recover-catalog`. All exited with "this node's join token is not the cluster's".
 
-**The promise.** After a change of the join token the old one is not needed, and a restore brings functions back.
+**Cause.** The check from the fix of U4 went by the fingerprint that the restore had put back, before any loss was accepted.
 
-**The cause.** `checkJoinToken`, from the fix of U4, goes by the fingerprint in etcd, which the restore has put back. It runs
-before any loss is accepted, and only the former token itself overrules it.
+**Fix.** A start that accepts the catalog, by either flag, also records its own fingerprint. Other nodes wait 5 s for that, as for any
+acceptance. A stale node with the flag ends nobody, thanks to the fix of [J1325](bug-j1325-one-new-token-ends-all-nodes.md).
 
-**Kept.** U4 was worse, since void tokens could command the cluster. `etcdctl del /forktree/join-token` should let the nodes start. Letting
-`--recover-catalog` overrule the fingerprint was not built: with [J1325](bug-j1325-one-new-token-ends-all-nodes.md), one stale node that has
-the flag would end all the others.
+**Test.** `TestEtcdFromBeforeAChangeOfTheJoinTokenIsRecoveredWithoutTheOldOne`.
+
+**Cost.** A node with a wrong token takes 5 s to exit.

@@ -1,12 +1,20 @@
-# K73: a lone voter on an old disk goes on although a member knows better
+# K73: a lone voter on an old disk went on although a member knew better
 
-Open. Found by a model reading what the project had admitted.
+**Found by** a model reading what the project had admitted.
 
-**How it shows.** Half of the members vouch for an old disk, and the one that has seen later commands is refused when it comes.
+**How it showed.** Half of the members vouched for an old disk, and the one that had seen later commands was refused when it came.
 
-**Cause.** Waiting for only half is a [choice for availability](bug-j101-lone-voter-wholly-old.md).
+**Cause.** The voter could not tell an old disk from its true one, and [waited for only half](bug-j101-lone-voter-wholly-old.md), so that one dead node would not keep it down.
 
-**What failed.** Waiting for every listed member was built, and taken out again. `TestNamedTokensWithoutEtcd` then failed. It requires a lone voter
-to come back after a restart of all, with one member lost for good and no flag. The voter cannot tell that member from a witness.
+**Fix.** Before each answer, the voter notes the end of its log in `/dev/shm`, which no copy of a disk includes. A start that does not
+find that entry on its disk records a doubt in the catalog. While that is there, every listed member must vouch, fenced ones too.
 
-**Test.** `TestLoneVoterOnAnOldDiskWaitsForTheOneMemberThatKnowsBetter` is an expected failure.
+**What failed.** Waiting for every member at every start let one dead node turn each crash of the voter into an outage. Telling a copy
+by its files' inodes and times was considered, and misses a snapshot of the whole volume.
+
+**Tests.** `TestLoneVoterOnAnOldDiskWaitsForTheOneMemberThatKnowsBetter` and `TestLoneVoterNeedsEveryMemberOnceAfterAReboot`.
+
+**Cost and limits.** After its machine reboots, and at its first start on this version, a lone voter needs all members or
+`--recover-catalog`. A page of `/dev/shm` stays until the next reboot. If no node that the old disk lists knows better,
+[nothing can show the loss](bug-j101-lone-voter-wholly-old.md). A machine that is put back with its memory, or whose folder has since run on
+another machine, still waits for only half.

@@ -128,9 +128,6 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 			return nil, err
 		}
 		r := readingOf(response, keys...)
-		if err := c.checkJoinToken(r); err != nil {
-			return nil, err
-		}
 		if s.lone && r.get(holderKey(c.self.Name)) == nil {
 			if err := c.checkLoneVoter(s.lifetime); err != nil {
 				return nil, err
@@ -152,18 +149,19 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 		objection := known.objection(found)
 		// The word counts even if this node has lost nothing: others may have, and it is then spent.
 		accepts := c.recovers || c.acceptsLoss && !found.epochs.replaces(known.Epochs)
+		accepts = accepts && !known.running && !slices.Contains(found.epochs, c.newEpoch)
 		switch {
-		case accepts && !known.running && !slices.Contains(found.epochs, c.newEpoch):
-			next = found.epochs.begin(c.newEpoch, known.Epochs)
-		case objection != nil:
+		case objection != nil && !accepts:
 			return nil, objection
-		case len(found.epochs) == 0:
-			next = lineage{c.newEpoch}
 		case c.joinTokens.isNewTo(r):
-			if err := c.recordJoinToken(s, r); err != nil {
+			if err := c.recordJoinToken(s, r, accepts); err != nil {
 				return nil, err
 			}
 			continue
+		case accepts:
+			next = found.epochs.begin(c.newEpoch, known.Epochs)
+		case len(found.epochs) == 0:
+			next = lineage{c.newEpoch}
 		default:
 			return response, c.checkVouchers(s, !known.running && slices.Contains(found.epochs, c.newEpoch))
 		}

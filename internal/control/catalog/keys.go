@@ -31,6 +31,7 @@ import (
 //	audit/<pool>/<id>/<token>/<n>  audit.Entry, at its stage n
 //	vouches/<node>                 the last term of a lone voter that the node has checked
 //	vouched                        the last one that enough nodes have
+//	doubt                          see voter.DoubtKey
 //	join-token                     its fingerprint, in an external etcd
 //	rights/<node>/<function>/<id>  the parcel's count
 //	rights/<node>/holder           the one process that may write as <node>

@@ -135,9 +135,9 @@ func (c *Catalog) stayConnected() {
 			lacking[turn%servers] = true
 		}
 		// One server may have been started by itself, and is passed over as if it were down.
-		lost := lacks && len(lacking) > servers/2 || errors.Is(err, errReplaced)
+		lost := lacks && len(lacking) > servers/2 || errors.Is(err, errReplaced) || errors.Is(err, ErrJoinToken)
 		c.objects.Store(lost)
-		if errors.Is(err, ErrLoneVoter) || errors.Is(err, ErrJoinToken) {
+		if errors.Is(err, ErrLoneVoter) || errors.Is(err, errOthersRun) {
 			c.end(err)
 		} else if lost && errors.Is(err, voter.ErrRolledBack) {
 			c.end(fmt.Errorf("%w; restore etcd's disk, or start the node again to be told how to accept the loss", ErrRolledBack))

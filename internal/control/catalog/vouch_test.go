@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
-	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // loneVoterWithOldFolder returns a copy of the voter's whole folder, which has one release, and the only other member.
@@ -92,17 +93,45 @@ func TestOperatorsWordLetsALoneVoterGoOn(t *testing.T) {
 
 func TestLoneVoterOnAnOldDiskWaitsForTheOneMemberThatKnowsBetter(t *testing.T) {
 	t.Parallel()
-	c, bug := newCluster(t, 1, 0, "witness").start(), testenv.KnownBug(t, "K73")
-	witness := c.resident("witness").mustStart()
-	c.join("other").stop()
+	c := newCluster(t, 1, 0, "witness").start()
+	witness := c.resident("witness")
+	node := witness.mustStart()
+	c.join("new").stop() // which vouches in mustHoldBack
 	old := c.voters[0].saveDisk()
-	witness.publish(t, 1)
-	witness.stop()
+	node.publish(t, 1)
+	node.stop()
 	c.restartOn(old)
-	config := nodeConfig{Name: "other", Addr: "127.0.0.1:0", Token: c.token, Join: []string{c.voters[0].config.Addr}}
-	if catalog, peers, err := config.open(within(t, 10*time.Second), slog.New(slog.DiscardHandler)); err == nil {
-		bug.Errorf("the old catalog is in use, with %d functions", len(catalog.View().Functions))
-		client{catalog, peers}.stop()
+	c.mustHoldBack()
+	c.killAll() // the disk is now the one that last answered
+	c.voters[0].start()
+	c.mustHoldBack()
+	_, err := witness.start()
+	wantError(t, err, ErrRolledBack)
+}
+
+func TestLoneVoterNeedsEveryMemberOnceAfterAReboot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0, "late").start()
+	late := c.resident("late")
+	c.join("new").stop()
+	node := late.mustStart()
+	want := node.publish(t, 1).Snapshot.ID()
+	node.stop()
+	c.killAll()
+	must(t, os.Remove(fmt.Sprintf("/dev/shm/forktree-voter-%016x", node.current.furthest().Cluster)))
+	c.voters[0].start()
+	c.mustHoldBack()
+
+	joined := make(chan error, 1)
+	go func() {
+		_, err := c.tryJoin("new")
+		joined <- err
+	}()
+	late.mustStart().stop()
+	must(t, <-joined)
+	c.killAll()
+	if got := c.start().join("reader").View().Functions["f"].Snapshot.ID(); got != want {
+		t.Fatalf("the snapshot is %s, want %s", got, want)
 	}
 }
 

@@ -22,7 +22,13 @@ func (m *member) checkAnswer(ctx context.Context, request any, _ *grpc.UnaryServ
 	if err := checksum.Check(checksum.RecordsIn(request)...); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	if m.beginAnswers(ctx) != nil {
+		return nil, rpctypes.ErrGRPCTimeout
+	}
 	answer, err := handle(ctx, request)
+	if m.noteAnswer() != nil {
+		return nil, rpctypes.ErrGRPCTimeout // after which a write may have taken effect
+	}
 	if err == nil {
 		err = m.checkOutgoing(answer)
 	}

@@ -27,6 +27,7 @@ type childConfig struct {
 	Voters      int
 	Data        string
 	Quota       int64 // bytes
+	InDoubt     bool  // see DoubtKey
 }
 
 // A childStatus is a line of JSON on the child's output, sent when it changes.
@@ -37,7 +38,7 @@ type childStatus struct {
 
 // A child is the node's handle on its etcd process.
 type child struct {
-	cluster uint64
+	config  childConfig
 	process *os.Process
 	latest  atomic.Pointer[childStatus]
 
@@ -62,7 +63,7 @@ func startChild(f *folder, config childConfig, log *slog.Logger) (*child, error)
 		ExtraFiles:  []*os.File{f.dir},
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
-	c := &child{cluster: config.Cluster, caughtUp: make(chan struct{}), exited: make(chan struct{})}
+	c := &child{config: config, caughtUp: make(chan struct{}), exited: make(chan struct{})}
 	started := make(chan error)
 	go c.run(cmd, started, log)
 	return c, <-started

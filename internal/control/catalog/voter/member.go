@@ -51,6 +51,8 @@ type member struct {
 	server    *etcdserver.EtcdServer
 	scratchMu sync.Mutex // held to use stateOf's scratch file
 	scrubber  scrubber
+
+	lastAnswer lastAnswer
 }
 
 // runMember returns only on failure.
@@ -179,7 +181,7 @@ func (m *member) keepCheckpoint() error {
 		}
 		s, err := m.capture()
 		if err == nil {
-			err = writeCheckpoint(m.Data, s)
+			err = errors.Join(m.noteAnswer(), writeCheckpoint(m.Data, s))
 		}
 		if err == nil {
 			err = errors.Join(dropReceived(m.Data, s.DBIndex), purgeLog(m.Data, s.DBIndex))

@@ -106,7 +106,7 @@ func TestLogIsPurgedOnlyBehindTheCheckpoint(t *testing.T) {
 		running := l.child.Load()
 		if running.status().Leader != 0 {
 			l.stopChild()
-			must(t, l.startChild(running.cluster))
+			must(t, l.startChild(running.config.Cluster, false))
 		}
 		return false
 	})

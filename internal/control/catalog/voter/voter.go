@@ -162,7 +162,7 @@ func (v *Voter) install(s, old *state) error {
 	if err := v.folder.install(s, v.id); err != nil {
 		return fmt.Errorf("write etcd's state to %s: %w", v.folder.path, err)
 	}
-	return v.startChild(s.Cluster)
+	return v.startChild(s.Cluster, len(v.names) == 1 && !old.empty() && !old.hasLastAnswer())
 }
 
 // giveUp sets the disk's state aside, which leaves the disk empty.
@@ -206,14 +206,14 @@ func (v *Voter) readDisk() (*state, error) {
 	v.stopChild()
 	s := v.folder.read()
 	// This process has watched over the disk, so it needs no recovery.
-	if err := v.startChild(running.cluster); err != nil {
+	if err := v.startChild(running.config.Cluster, running.config.InDoubt && !s.hasLastAnswer()); err != nil {
 		v.died <- err
 	}
 	return s, nil
 }
 
-func (v *Voter) startChild(cluster uint64) error {
-	config := childConfig{ID: v.id, Cluster: cluster, Voters: len(v.names), Data: v.folder.current(), Quota: cmp.Or(v.config.quota, quotaBytes)}
+func (v *Voter) startChild(cluster uint64, inDoubt bool) error {
+	config := childConfig{ID: v.id, Cluster: cluster, Voters: len(v.names), Data: v.folder.current(), Quota: cmp.Or(v.config.quota, quotaBytes), InDoubt: inDoubt}
 	c, err := startChild(v.folder, config, v.config.Log)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
