@@ -67,6 +67,9 @@ func (n *node) Scale(_ context.Context, request catalog.ScaleOut) (catalog.Scale
 	select {
 	case <-w.ended:
 		result := w.result
+		if result.Outcome == catalog.OutcomeFailed && l.catalog.ReadTime() == 0 {
+			result.Reason += fmt.Sprintf(" (so says %s, which lacks etcd and may itself be cut off; first try through another node)", n.Name)
+		}
 		if _, recorded := l.catalog.View().ScaleOuts[request.ID]; unsaved != nil && !recorded {
 			result.Reason = cmp.Or(result.Reason, unsaved.Error())
 		}
@@ -146,6 +149,11 @@ func (s *scaleOuts) firstUnder(request catalog.ScaleOut) catalog.ScaleOut {
 	if hold, heard := s.agent.HoldWithID(request.ID); heard { // another node took it
 		request.Function, request.Instances, request.Nodes = hold.Function, hold.Instances, hold.Nodes
 		request.Order, request.Sequence = hold.Order, hold.Sequence
+		return request
+	}
+	if first, spooled := s.catalog.RecalledScaleOut(request.ID); spooled {
+		request.Function, request.Instances, request.Nodes = first.Function, first.Instances, first.Nodes
+		request.Order, request.Sequence = first.Order, first.Sequence
 		return request
 	}
 	request.Sequence = s.sequenceOf(request)

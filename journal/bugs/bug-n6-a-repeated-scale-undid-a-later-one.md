@@ -6,9 +6,11 @@
 
 **Cause.** An id was known only from etcd, or while its request was open.
 
-**Fix.** A node remembers the last 1,024 requests that ended on it, and the last 256 that it heard of without etcd. A repeat keeps
-the first order, and another request under that id is refused.
+**Fix.** A node remembers the last 1,024 requests that ended on it, and the last 256 that it heard of without etcd. While etcd is away,
+and for 30 s after, it also asks the members for the id, since up to four have each request on disk. A repeat keeps the first order,
+and another request under that id is refused.
 
-**Tests.** `TestRepeatedScaleRequestUndoesNoLaterOneWhileEtcdIsDown`.
+**Tests.** `TestRepeatedScaleRequestUndoesNoLaterOneWhileEtcdIsDown` and `TestRepeatedScaleRequestIsKnownToANodeThatRestartedWhileEtcdIsDown`.
 
-**Cost.** A node that never heard of the first request, as after a restart during the outage, still takes the repeat for new.
+**Cost and limits.** In those 30 s a silent member delays a `scale --id` by a second. The disks keep 64 requests for each function, as many as
+etcd keeps in all. A node that reaches none which knows the id cannot tell a repeat from a new request.

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
@@ -106,5 +108,25 @@ func TestRepeatedScaleRequestUndoesNoLaterOneWhileEtcdIsDown(t *testing.T) {
 		if held := tr.Status(via).Functions[checkout].Held; held != 8 {
 			t.Fatalf("after a repeat through %s, %d are held", via, held)
 		}
+	}
+}
+
+func TestRepeatedScaleRequestIsKnownToANodeThatRestartedWhileEtcdIsDown(t *testing.T) {
+	const via = "s0-n4"
+	tr := start(t, fleet(5), trial.Function{Name: checkout, Quota: 20})
+	tr.Deploy(checkout)
+	tr.AwaitRights(checkout)
+	defer stopEtcd(t, tr)()
+	restart := tr.Kill(via)
+	morning := trial.Hold(checkout, 2)
+	morning.Id = "morning"
+	tr.Scale(proto.CloneOf(morning), "s0-n0")
+	tr.Scale(trial.Hold(checkout, 4), "s0-n0")
+	restart()
+	if _, err := tr.Client(via).Scale(t.Context(), morning); err != nil {
+		t.Fatal(err)
+	}
+	if held := tr.Status(via).Functions[checkout].Held; held != 4 {
+		t.Errorf("after the repeat, %d are held", held)
 	}
 }

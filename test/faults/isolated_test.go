@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
@@ -40,4 +43,23 @@ func TestCutOffNodeMisleadsNeitherABalancerNorANewToken(t *testing.T) {
 	})
 	awaitReadiness(t, tr, http.StatusServiceUnavailable, lone)
 	awaitCheck(t, tr, "/readyz?function="+pricing, http.StatusNotFound, lone)
+}
+
+func TestScaleIsNotJudgedByACutOffNodeThatComesFirstInTheLogin(t *testing.T) {
+	const pricing, lone = "pricing", "s0-n3"
+	tr := start(t, fleet(4), trial.Function{Name: checkout, Quota: 1}, trial.Function{Name: pricing, Quota: 1})
+	tr.Deploy(checkout, "s0-n0")
+	tr.Scale(trial.Hold(checkout, 1, "s0-n0"))
+	defer tr.Partition(false, lone)()
+	tr.Deploy(pricing, "s0-n0")
+
+	login := client.New(tr.APIToken(), tr.Node(lone).ControlURL(), tr.Node("s0-n0").ControlURL())
+	for _, function := range []string{pricing, checkout} {
+		if result, err := login.Scale(t.Context(), trial.Hold(function, 1)); err != nil || result.Outcome != apiv1.OutcomeReady {
+			t.Errorf("the scale of %s ended with %v, %v", function, result, err)
+		}
+	}
+	if _, err := client.New(tr.APIToken(), tr.Node(lone).ControlURL()).Scale(t.Context(), trial.Hold(pricing, 1)); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("by itself, the node says %v", err)
+	}
 }

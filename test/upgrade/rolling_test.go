@@ -98,3 +98,31 @@ func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
 		return nil
 	})
 }
+
+// A rollback adds to a record that the old release wrote, and which it would write back without that.
+func TestNodeThatGoesBackToTheOldReleaseCannotRewriteANewerRecord(t *testing.T) {
+	old := startRelease(t, "a219218a")
+	current := old.upgraded()
+	old.setSecret("key", "sesame")
+	old.deployGreeter("greeter", "", "Hello", "Howdy")
+	for _, node := range old.cluster.Nodes {
+		old.check(node.Kill())
+		node.Binary = current.program
+	}
+	clustertest.Restart(t, old.cluster.Nodes...)
+	clustertest.Eventually(t, func() error { return current.command("status").Run() })
+	current.run("rollback", "greeter")
+
+	back := old.cluster.Nodes[2]
+	back.Binary = old.program
+	old.check(back.Restart())
+	clustertest.Eventually(t, func() error {
+		if said := back.LogTail(5); back.Running() || !strings.Contains(said, "upgrade this node") {
+			return fmt.Errorf("the old node has not refused the catalog:\n%s", said)
+		}
+		return nil
+	})
+	back.Binary = current.program
+	clustertest.Restart(t, back)
+	current.expect("greeter", "Hello Al sesame")
+}

@@ -60,10 +60,10 @@ func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeReques
 	return &apiv1.RemoveNodeResponse{}, err
 }
 
-// viewWith returns a view that holds the function. It waits a little, since
-// the news of a deploy through another node may still be on its way.
+// viewWith returns a view that holds the function. It waits a little, since the news of a deploy
+// through another node may still be on its way. It needs etcd only to say that there is none.
 func (s *Server) viewWith(ctx context.Context, function string) (*catalog.View, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2)
+	brief, cancel := context.WithTimeout(ctx, catalogPatience/2)
 	defer cancel()
 	for {
 		view := s.config.Catalog.View()
@@ -72,8 +72,9 @@ func (s *Server) viewWith(ctx context.Context, function string) (*catalog.View, 
 		}
 		select {
 		case <-view.Stale():
-		case <-ctx.Done():
-			return nil, noSuchFunction(function)
+		case <-brief.Done():
+			view, _, err := s.currentViewWith(ctx, function)
+			return view, err
 		}
 	}
 }

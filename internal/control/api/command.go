@@ -85,8 +85,11 @@ func (s *Server) catchUp(ctx context.Context) (catalogError string) {
 // function does not exist.
 func (s *Server) currentViewWith(ctx context.Context, function string) (view *catalog.View, catalogError string, err error) {
 	catalogError = s.catchUp(ctx)
-	if view, err = s.viewWith(ctx, function); err != nil && catalogError != "" {
-		err = errorf(connect.CodeUnavailable, "this node knows of no function named %q, but etcd does not answer it: %s", function, catalogError)
+	view = s.config.Catalog.View()
+	if _, ok := view.Functions[function]; ok {
+		return view, catalogError, nil
+	} else if catalogError == "" {
+		return nil, "", noSuchFunction(function)
 	}
-	return view, catalogError, err
+	return nil, catalogError, errorf(connect.CodeUnavailable, "this node knows of no function named %q, but etcd does not answer it: %s", function, catalogError)
 }

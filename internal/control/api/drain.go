@@ -12,18 +12,26 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // Drain implements OperatorService.
 func (s *Server) Drain(ctx context.Context, request *apiv1.DrainRequest) (*apiv1.DrainResponse, error) {
 	within := cmp.Or(request.Within.AsDuration(), time.Minute)
-	if request.Name == s.config.Name && !request.Force {
-		// A drain leads up to a stop. The only voter can never be spared, so that would be no news.
+	// A drain leads up to a stop. The only voter can never be spared, so that would be no news.
+	checkSpare := func() error {
+		if request.Name != s.config.Name || request.Force {
+			return nil
+		}
 		asking, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
-		if err := s.config.Catalog.CanSpare(asking, request.Name); err != nil && !errors.Is(err, catalog.ErrOnlyVoter) {
-			return nil, errorf(connect.CodeFailedPrecondition, "etcd could not spare it (%w); add --force to drain it all the same", err)
+		if err := s.config.Catalog.CanSpare(asking, request.Name); !errors.Is(err, catalog.ErrOnlyVoter) {
+			return err
 		}
+		return nil
+	}
+	if err := checkSpare(); err != nil {
+		return nil, errorf(connect.CodeFailedPrecondition, "etcd could not spare it (%w); add --force to drain it all the same", err)
 	}
 	drain := func(ctx context.Context, cmd catalog.Command) error {
 		if err := s.config.Backend.Drain(ctx, cmd); err != nil {
@@ -33,7 +41,14 @@ func (s *Server) Drain(ctx context.Context, request *apiv1.DrainRequest) (*apiv1
 			return fmt.Errorf("it is out of service, but its disk is still needed, as its stored copies have not all moved (%w); "+
 				"run the command again once other nodes can take them, or add --force if it will come back with its disk", err)
 		}
-		return nil
+		// The drain itself may have brought an election.
+		for began := time.Now(); ; poll.Sleep(ctx, 100*time.Millisecond) {
+			if err := checkSpare(); err == nil {
+				return nil
+			} else if time.Since(began) > 3*catalogPatience || ctx.Err() != nil {
+				return fmt.Errorf("it is out of service, but do not stop it, as etcd can no longer spare it (%w)", err)
+			}
+		}
 	}
 	return &apiv1.DrainResponse{}, s.operate(ctx, request.Command, request.Name, within, drain,
 		func(ctx context.Context, node apiv1.OperatorServiceClient) error {

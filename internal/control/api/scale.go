@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,13 +25,17 @@ func (s *Server) OrderScale(ctx context.Context, request *apiv1.OrderScaleReques
 	if _, err := s.viewWith(ctx, request.Function); err != nil {
 		return nil, err
 	}
-	return &apiv1.OrderScaleResponse{Order: s.orderScale(ctx, request.Function)}, nil
+	order := s.orderScale(ctx, request.Function, request.Id)
+	return &apiv1.OrderScaleResponse{Order: order, WithoutEtcd: catalog.SequenceOf(order, time.Time{}).Unordered}, nil
 }
 
 // orderScale waits only briefly for etcd, since a scale-out must work without it.
-func (s *Server) orderScale(ctx context.Context, function string) int64 {
+func (s *Server) orderScale(ctx context.Context, function, id string) int64 {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2+2*s.config.Catalog.ReadTime())
 	defer cancel()
+	var recalling sync.WaitGroup
+	defer recalling.Wait()
+	recalling.Go(func() { s.config.Catalog.RecallScaleOut(ctx, id) })
 	order := s.config.Catalog.OrderHold(ctx, function, func() int64 { return s.config.Backend.State(function).Functions[function].HoldOrder })
 	s.config.Backend.NoteOrder(function, order)
 	return order
@@ -97,7 +102,7 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 	}
 	order := request.Order
 	if order <= 0 || order > maxOrder {
-		order = s.orderScale(ctx, request.Function)
+		order = s.orderScale(ctx, request.Function, request.Id)
 	}
 	return catalog.ScaleOut{
 		ID: cmp.Or(request.Id, rand.Text()), Function: request.Function,

@@ -263,7 +263,7 @@ func (c *Catalog) Close() error {
 		c.voter.Close()
 	}
 	if c.transport != nil {
-		for _, protocol := range []string{votersProtocol, copyProtocol, standingProtocol, spoolProtocol} {
+		for _, protocol := range []string{votersProtocol, copyProtocol, standingProtocol, spoolProtocol, recallProtocol} {
 			c.transport.Handle(protocol, nil)
 		}
 	}

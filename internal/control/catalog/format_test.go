@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -57,15 +58,51 @@ func TestRecordsOfEarlierFormatsOpenAndNeedNoNewerOneWhenRewritten(t *testing.T)
 	}
 }
 
-// Format 2 refuses a record only if it is in a list, and names a higher format.
-func TestFormat2CannotRewriteWhatThisOneHasPublished(t *testing.T) {
+// asFormat3 stores function f as release 0.3 would have.
+func (c client) asFormat3(t *testing.T) {
+	f := c.View().Functions["f"]
+	f.Format, f.Outgoing = 3, nil
+	must(t, c.updateFleet(patient(t), nil, func(*reading) ([]clientv3.Op, error) {
+		return []clientv3.Op{putFunction(functionKey("f"), f)}, nil
+	}))
+}
+
+// Formats 2 and 3 refuse a record only if it is in a list, and names a higher format.
+func TestNoEarlierFormatCanRewriteWhatThisOneHasAdded(t *testing.T) {
 	t.Parallel()
-	a := newCluster(t, 1, 0).start().join("a")
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
 	a.publish(t, 1)
 	a.publish(t, 2)
-	must(t, a.Rollback(patient(t), Command{}, "f"))
-	var list [1]struct{ Format int }
-	if err := json.Unmarshal([]byte(a.getRaw(t, functionKey("f"))), &list); err != nil || list[0].Format <= 2 {
-		t.Errorf("it reads the format %d (%v)", list[0].Format, err)
+	for name, change := range map[string]func(){
+		"a release":  func() { a.publish(t, 3) },
+		"a rollback": func() { must(t, a.Rollback(ctx, Command{}, "f")) },
+		"a change of traffic": func() {
+			must(t, a.SetTraffic(ctx, Command{}, "f", map[int64]int{a.View().Functions["f"].Former: 100}))
+		},
+		"a renewal": func() {
+			renewal := Rollout{Since: math.MaxInt64, Renews: a.View().Functions["f"].Snapshot.ID()}
+			_, err := a.PublishSince(ctx, math.MaxInt64, spec(2), newSnapshot(), twoNodes, renewal)
+			must(t, err)
+		},
+	} {
+		a.asFormat3(t)
+		change()
+		var list [1]struct{ Format int }
+		if err := json.Unmarshal([]byte(a.getRaw(t, functionKey("f"))), &list); err != nil || list[0].Format <= 3 {
+			t.Errorf("after %s, the record has the format %d (%v)", name, list[0].Format, err)
+		}
+	}
+}
+
+func TestRollbackDuringAnUpgradeEndsNoOlderMember(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	a.publish(t, 1)
+	a.publish(t, 2)
+	must(t, a.putRaw(t, memberKey("laggard"), encode(Member{Name: "laggard", Format: 3})))
+	a.asFormat3(t)
+	must(t, a.Rollback(ctx, Command{}, "f"))
+	if needed := a.View().neededFormat(); needed != 3 {
+		t.Errorf("members need format %d", needed)
 	}
 }

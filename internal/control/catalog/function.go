@@ -191,6 +191,9 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		}
 		spec.Holds = spec.Holds.WithReplaced(rotated)
 		if rollout.Renews != (snapshot.ID{}) {
+			if err := view.CheckFormats(); err != nil {
+				return nil, err
+			}
 			if next, err = old.renewed(rollout.Renews, Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}); err != nil {
 				return nil, err
 			}

@@ -55,6 +55,10 @@ func (c *Catalog) withOutgoing(before, next Function) Function {
 		return now.Sub(o.Until) > outgoingKeptFor || slices.ContainsFunc(inUse, func(r Revision) bool { return r.Snapshot.ID() == o.Snapshot })
 	})
 	next.Outgoing = append([]Outgoing(nil), all[:min(len(all), mostOutgoing)]...)
+	// Format 3 would write the record back without them. While it is a member, that beats ending it for a rollback.
+	if c.View().CheckFormats() == nil {
+		next.Format = format
+	}
 	return next
 }
 

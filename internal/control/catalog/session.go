@@ -53,6 +53,7 @@ type session struct {
 	kv       clientv3.KV
 	lone     bool         // the server is the only voter
 	waitFor  atomic.Int64 // see patience
+	began    time.Time
 	lifetime context.Context
 	end      context.CancelCauseFunc
 	// term ends when a new leader is noticed. Requests then start again, since
@@ -171,7 +172,7 @@ var errWorked = errors.New("lost the connection")
 
 // runSession returns why the session ended.
 func (c *Catalog) runSession(turn int, patience time.Duration) error {
-	s := &session{}
+	s := &session{began: time.Now()}
 	s.waitFor.Store(int64(patience))
 	s.lifetime, s.end = context.WithCancelCause(clientv3.WithRequireLeader(c.lifetime))
 	defer s.end(nil)

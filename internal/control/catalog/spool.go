@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,7 +29,7 @@ const (
 	// spoolPeers are asked, and one of them is waited for.
 	spoolPeers = 3
 	// maxSpooled is for each function. Its oldest request goes first.
-	maxSpooled = 16
+	maxSpooled = scaleOutsKept
 	// unspoolAfter leaves the first turn to the node that took a request, which knows its result.
 	unspoolAfter = time.Second
 )
@@ -47,6 +48,8 @@ type spool struct {
 	path  string
 	added chan struct{}
 
+	recalled recollection
+
 	mu      sync.Mutex // held while the file is written
 	waiting []spooled  // oldest first
 }
@@ -63,6 +66,7 @@ func (s *spool) change(edit func([]spooled) []spooled) error {
 func (s *spool) add(next spooled) error {
 	return s.change(func(all []spooled) []spooled {
 		all = append(without(all, next), next)
+		slices.SortStableFunc(all, func(a, b spooled) int { return cmp.Compare(a.Request.Order, b.Request.Order) }) // it may be a repeat
 		for i, newer := len(all)-1, 0; i >= 0; i-- {
 			if all[i].Request.Function != next.Request.Function {
 				continue
@@ -96,6 +100,7 @@ func (c *Catalog) openSpool(path string) {
 		c.log.Warn("scale requests that waited for etcd could not be read", "err", err)
 	}
 	c.transport.Handle(spoolProtocol, c.serveSpool)
+	c.transport.Handle(recallProtocol, c.serveRecall)
 	c.workers.Go(func() {
 		for c.Err() == nil {
 			if waiting := c.spool.all(); len(waiting) > 0 {

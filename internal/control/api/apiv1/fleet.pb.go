@@ -162,8 +162,10 @@ func (x *BeginResponse) GetSince() int64 {
 }
 
 type OrderScaleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	// The request's id, if it may have been used before.
+	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,9 +207,18 @@ func (x *OrderScaleRequest) GetFunction() string {
 	return ""
 }
 
+func (x *OrderScaleRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 type OrderScaleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         int64                  `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order int64                  `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	// This node may be cut off, so one that has etcd is the better choice.
+	WithoutEtcd   bool `protobuf:"varint,2,opt,name=without_etcd,json=withoutEtcd,proto3" json:"without_etcd,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +258,13 @@ func (x *OrderScaleResponse) GetOrder() int64 {
 		return x.Order
 	}
 	return 0
+}
+
+func (x *OrderScaleResponse) GetWithoutEtcd() bool {
+	if x != nil {
+		return x.WithoutEtcd
+	}
+	return false
 }
 
 type DeployRequest struct {
@@ -2368,11 +2386,13 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\x0e\n" +
 	"\fBeginRequest\"%\n" +
 	"\rBeginResponse\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x03R\x05since\"/\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\"?\n" +
 	"\x11OrderScaleRequest\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\"*\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"M\n" +
 	"\x12OrderScaleResponse\x12\x14\n" +
-	"\x05order\x18\x01 \x01(\x03R\x05order\"\xda\x01\n" +
+	"\x05order\x18\x01 \x01(\x03R\x05order\x12!\n" +
+	"\fwithout_etcd\x18\x02 \x01(\bR\vwithoutEtcd\"\xda\x01\n" +
 	"\rDeployRequest\x12#\n" +
 	"\rmanifest_json\x18\x01 \x01(\fR\fmanifestJson\x12\x1a\n" +
 	"\bartifact\x18\x02 \x01(\fR\bartifact\x12,\n" +
