@@ -96,9 +96,9 @@ func TestStartingNodeRefusesACatalogThatLacksWhatItKnew(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 1, 0, "a").start()
 			a := c.resident("a")
-			node := a.mustStart()
 			c.join("other").stop() // it notes nothing, so it will vouch for any disk
 			bad := map[string]disk{"old": c.voters[0].saveDisk()}[name]
+			node := a.mustStart() // whom that disk does not wait for
 			want := node.publish(t, 1).Snapshot.ID()
 			node.stop()
 			c.killAll()
@@ -114,6 +114,7 @@ func TestStartingNodeRefusesACatalogThatLacksWhatItKnew(t *testing.T) {
 				wantError(t, err, ErrRolledBack)
 			}
 			c.restartOn(good)
+			defer c.joinSoon("other")() // this disk lacks the last answer too
 			if got := a.mustStart().View().Functions["f"].Snapshot.ID(); got != want {
 				t.Fatalf("with the right disk back, the snapshot is %s, want %s", got, want)
 			}
@@ -225,9 +226,9 @@ func TestNodeRefusesAnOlderCatalogThatHasSinceForgottenItsCommands(t *testing.T)
 	t.Parallel()
 	c := newCluster(t, 1, 0, "a").start()
 	a := c.resident("a")
-	node := a.mustStart()
 	c.join("other").stop() // it notes nothing, so it will vouch for any disk
 	old := c.voters[0].saveDisk()
+	node := a.mustStart() // whom that disk does not wait for
 	node.publish(t, 1)
 	node.stop()
 	c.restartOn(old)

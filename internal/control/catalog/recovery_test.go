@@ -216,6 +216,7 @@ func TestNodeCutOffDuringARollbackStops(t *testing.T) {
 	c := newCluster(t, 1, 0, "node").start()
 	lone, node := c.voters[0], c.join("node")
 	c.join("other").stop() // it notes nothing, so it will vouch for any disk
+	node.withdrawVouch(t)
 	old := lone.saveDisk()
 	node.publish(t, 1)
 	heal := c.cut("node", false)

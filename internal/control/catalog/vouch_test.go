@@ -122,13 +122,9 @@ func TestLoneVoterNeedsEveryMemberOnceAfterAReboot(t *testing.T) {
 	c.voters[0].start()
 	c.mustHoldBack()
 
-	joined := make(chan error, 1)
-	go func() {
-		_, err := c.tryJoin("new")
-		joined <- err
-	}()
+	joined := c.joinSoon("new")
 	late.mustStart().stop()
-	must(t, <-joined)
+	joined()
 	c.killAll()
 	if got := c.start().join("reader").View().Functions["f"].Snapshot.ID(); got != want {
 		t.Fatalf("the snapshot is %s, want %s", got, want)
@@ -162,4 +158,20 @@ func TestLoneVoterDoesNotWaitForAMemberThatWasDowngraded(t *testing.T) {
 	node.stop()
 	c.killAll()
 	must(t, c.start().join("new").Ping(patient(t)))
+}
+
+// withdrawVouch leaves a member that a lone voter does not wait for, as on a disk from before vouching.
+func (c client) withdrawVouch(t *testing.T) {
+	_, err := c.commit(patient(t), nil, []clientv3.Op{clientv3.OpDelete(vouchKey(c.self.Name))}, nil)
+	must(t, err)
+}
+
+// joinSoon is join for a node that has to wait for others.
+func (c *cluster) joinSoon(name string) (await func()) {
+	joined := make(chan error, 1)
+	go func() {
+		_, err := c.tryJoin(name)
+		joined <- err
+	}()
+	return func() { must(c.t, <-joined) }
 }
