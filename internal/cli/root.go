@@ -87,6 +87,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	// Whatever fails before a command runs is cobra's verdict on the command line.
 	ran := false
 	markRuns(root, &ran)
+	readDecimals(root)
 	addCompletion(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	var exit Exit

@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/api/client"
@@ -131,6 +133,11 @@ const terminalLineBytes = 4096
 
 // asTyped leaves out the end of the last line. Of text, it also leaves out what Windows adds to a file.
 func asTyped(value []byte) []byte {
+	// A key of random bytes may begin as UTF-16 does, but is then neither a line nor all ASCII.
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), value) // what it cannot read, it replaces
+	if !utf8.Valid(value) && (bytes.HasSuffix(text, []byte("\n")) || len(value) == 2+2*len(text)) {
+		value = text
+	}
 	value, ended := bytes.CutSuffix(value, []byte("\n"))
 	if !utf8.Valid(value) {
 		return value

@@ -72,7 +72,10 @@ func TestLongSecretIsNotCutShortAtThePrompt(t *testing.T) {
 
 func TestSecretThatWasSavedOnWindowsIsTheSame(t *testing.T) {
 	defer func(former *os.File) { os.Stdin = former }(os.Stdin)
-	for saved, want := range map[string]string{"key\r\n": "key", "\uFEFFkey\r\n": "key", "key\n\n": "key\n", "\xff\r\n": "\xff\r"} {
+	for saved, want := range map[string]string{
+		"key\r\n": "key", "\uFEFFkey\r\n": "key", "key\n\n": "key\n", "\xff\r\n": "\xff\r",
+		"\xff\xfek\x00\xe9\x00\r\x00\n\x00": "ké", "\xfe\xff\x00k\x00e": "ke", "\xff\xfe\x93\x21\xc4\x7e": "\xff\xfe\x93\x21\xc4\x7e",
+	} {
 		read, write, err := os.Pipe()
 		if err != nil {
 			t.Fatal(err)

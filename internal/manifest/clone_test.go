@@ -17,7 +17,6 @@ func TestOnlyAManifestThatAsksIsCloned(t *testing.T) {
 		"min: 0":                  {Cloning{}, 0},
 		"clone: false":            {Cloning{Mode: CloneOff}, 1},
 		"clone: true":             {Cloning{Mode: CloneOn}, 0},
-		"clone:":                  {Cloning{Mode: CloneOn}, 0},
 		"min: 2\nclone: true":     {Cloning{Mode: CloneOn}, 2},
 		"stale_hosts: [a]":        {Cloning{}, 1},
 		"clone: {max_age: never}": {Cloning{Mode: CloneOn}, 0},

@@ -93,7 +93,7 @@ func onlyDocument(text []byte) (first yaml.Node, err error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	for err = decoder.Decode(&first); err == nil; {
 		var next yaml.Node
-		if err = decoder.Decode(&next); err == nil && len(next.Content) > 0 && next.Content[0].ShortTag() != "!!null" {
+		if err = decoder.Decode(&next); err == nil && len(next.Content) > 0 && next.Content[0].ShortTag() != nullTag {
 			err = fmt.Errorf("yaml: line %d: a second document begins here; remove the --- before it", next.Content[0].Line)
 		}
 	}
@@ -199,6 +199,9 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 		}
 		return &settingError{key, "must be " + what}
 	}
+	if isMarkup(node) {
+		return expect(false, "in quotes, since it begins with ! or &")
+	}
 	switch target := target.(type) {
 	case settings:
 		return lines.eachPair(key, node, func(name, key string, value *yaml.Node) error {
@@ -264,19 +267,34 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 	case *time.Duration:
 		return expect(node.Decode(target) == nil, "a time with its unit, such as 250ms or 30s")
 	case *[]string:
+		if slices.ContainsFunc(node.Content, isMarkup) {
+			return expect(false, "a list with quotes around what begins with ! or &")
+		}
+		for _, item := range node.Content {
+			if item.ShortTag() == nullTag && item.Value != "" { // Decode would leave the word out
+				item.Tag = "!!str"
+			}
+		}
 		return expect(node.Decode(target) == nil, "a list, such as [a, b]")
 	default:
 		return expect(node.Decode(target) == nil, "text; put it in quotes")
 	}
 }
 
-// decodeBool takes the value with or without quotes.
+const nullTag = "!!null"
+
+// isMarkup reports whether YAML has taken the start of a value for a tag of the file's own, or all of it for an anchor.
+func isMarkup(node *yaml.Node) bool {
+	return node.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(node.ShortTag(), "!!") || node.Anchor != "" && node.ShortTag() == nullTag
+}
+
+// decodeBool takes the value with or without quotes. It does not guess what none means.
 func decodeBool(node *yaml.Node, target *bool) bool {
 	bare := *node
 	if bare.Kind == yaml.ScalarNode && bare.Value != "" {
 		bare.Tag, bare.Style = "", 0
 	}
-	return bare.Decode(target) == nil
+	return bare.ShortTag() != nullTag && bare.Decode(target) == nil
 }
 
 func decodeMap[V any](lines keyLines, key string, node *yaml.Node, target *map[string]V) error {
