@@ -109,6 +109,9 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, c capture
 		c.finish()
 	}
 
+	if p.awaitLastRelease(ctx, fn.Name, progress); ctx.Err() != nil {
+		return catalog.Function{}, fmt.Errorf("nothing was published: %w", ctx.Err())
+	}
 	progress.Step("publishing")
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()

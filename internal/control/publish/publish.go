@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/event"
@@ -29,6 +30,8 @@ type Peers interface {
 	HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, error)
 	// Unfit calls the node's Publisher.Fit, and returns why it cannot run the snapshot, or nothing.
 	Unfit(ctx context.Context, node string, m snapshot.Manifest) (why string, err error)
+	// Progress says how far the node, which may be this one, has come with a function's snapshot.
+	Progress(ctx context.Context, node, function string, id snapshot.ID) (takeover.Progress, error)
 	// Inventory calls the node's Publisher.Inventory.
 	Inventory(ctx context.Context, node string) ([]snapshot.ID, error)
 }

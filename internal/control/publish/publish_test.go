@@ -23,6 +23,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -84,6 +85,10 @@ func (f fleet) Store(ctx context.Context, node string, m snapshot.Manifest, sour
 func (f fleet) HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, error) {
 	err := f.reach(ctx, node)
 	return err == nil && f[node].HasCopy(id), err
+}
+
+func (fleet) Progress(context.Context, string, string, snapshot.ID) (takeover.Progress, error) {
+	return takeover.Progress{}, nil
 }
 
 func (f fleet) Unfit(ctx context.Context, node string, m snapshot.Manifest) (string, error) {

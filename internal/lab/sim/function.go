@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/calendar"
 	rules "github.com/forktree/forktree/internal/plan/node"
 	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/takeover"
 )
 
 // A function is one of the scenario's, across the whole fleet.
@@ -146,7 +147,7 @@ func (w *world) publish(f *function, warmed bool) {
 		}
 		n.stored, second.stored = append(n.stored, s), append(second.stored, s)
 		overtaken := false
-		n.transact(func() {
+		n.transactAfterLastRelease(f, func() {
 			if overtaken = f.published.version > s.version; !overtaken {
 				f.setRecord(s, n.machine, second)
 			}
@@ -160,6 +161,25 @@ func (w *world) publish(f *function, warmed bool) {
 			w.stageAll()
 		})
 	})
+}
+
+// transactAfterLastRelease waits for the fleet's copies, as a publisher does.
+func (n *node) transactAfterLastRelease(f *function, apply, done func()) {
+	var fleet []takeover.Progress
+	for other := range n.nodes {
+		d := other.deployments[slices.Index(n.functions, f)]
+		p := takeover.Progress{Ready: d.core.Ready()}
+		_, p.Behind = d.rules.InHand()
+		if img := other.image(f.published); img != nil {
+			p.Arrived = 1 - img.missing()
+		}
+		fleet = append(fleet, p)
+	}
+	if !n.releasesAtOnce && f.published.publishedAt > 0 && takeover.HoldsNextRelease(n.now-f.published.publishedAt, fleet) {
+		n.after(250*time.Millisecond, func() { n.transactAfterLastRelease(f, apply, done) })
+	} else {
+		n.transact(apply, done)
+	}
 }
 
 // repair gives a snapshot its second stored copy back, some time after one was lost.

@@ -81,6 +81,8 @@ type world struct {
 	overseeEnd   func(*buyer, result)                  // if set, sees every buyer as it is scored
 	startHangs   func(*deployment) bool                // if set, says which starts never end
 	overseeFence func(victim *machine)                 // if set, sees every fencing command start
+
+	releasesAtOnce bool // as when the nodes that copy do not answer the publisher
 }
 
 // Run plays the scenario. An error means that there is no report; the report's

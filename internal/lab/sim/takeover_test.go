@@ -238,6 +238,7 @@ func TestFleetFinishesTheCopiesThatReleasesOvertake(t *testing.T) {
 		t.Run(fmt.Sprintf("%d Mbit every %d s", c.mbit, c.gap), func(t *testing.T) {
 			t.Parallel()
 			w := outpaced(t, c.mbit, c.gap, 94, 100)
+			w.releasesAtOnce = true
 			var versions versionWatch
 			var lookAt time.Duration
 			w.overhear = func(*node, agent.Envelope) {
@@ -255,6 +256,7 @@ func TestFleetFinishesTheCopiesThatReleasesOvertake(t *testing.T) {
 
 func TestNoNodeStartsTheCopyInHandAfterARollback(t *testing.T) {
 	w := outpaced(t, 300, 10, 12, 80)
+	w.releasesAtOnce = true
 	var first *snapshot
 	inHand := map[*deployment]*snapshot{}
 	w.overhear = func(n *node, _ agent.Envelope) {
@@ -277,10 +279,18 @@ func TestNoNodeStartsTheCopyInHandAfterARollback(t *testing.T) {
 	}
 }
 
-// A copy takes 36 s, and no order of copies can keep a node selling if one takes over 25.
+// A copy takes 30 s, so a node keeps selling only if each release waits for the one before.
 func TestFleetKeepsSellingThoughReleasesOutpaceItsCopies(t *testing.T) {
+	t.Parallel()
+	if lost := lostPercent(t, outpaced(t, 120, 10, 114, 120)); lost > 0.1 {
+		t.Errorf("%.2f%% of the buyers are lost", lost)
+	}
+}
+
+// A copy takes a minute, and the old revision must stop after takeover.Limit.
+func TestFleetKeepsSellingThoughACopyOutlastsTheLimit(t *testing.T) {
 	bug := testenv.KnownBug(t, "J161")
-	if lost := lostPercent(t, outpaced(t, 100, 10, 74, 80)); lost > maxLostAfterwards {
+	if lost := lostPercent(t, outpaced(t, 60, 10, 2, 80)); lost > maxLostAfterwards {
 		bug.Errorf("%.0f%% of the buyers are lost", lost)
 	}
 }

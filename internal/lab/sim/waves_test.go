@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestReleaseAtAFullQuotaKeepsHalfOfTheReplicas(t *testing.T) {
@@ -30,5 +32,21 @@ func TestReleaseAtAFullQuotaKeepsHalfOfTheReplicas(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestReleaseAtAQuotaOfOneKeepsAnInstanceReady(t *testing.T) {
+	bug, s := testenv.KnownBug(t, "K28"), newColdShop(t, "[2]", 1, 1, 5*time.Second)
+	f := s.functions[0]
+	before := f.published
+	s.publish(f, false)
+	s.await(t.Context(), time.Minute, func() bool { return f.published != before })
+	f.setMin(1)
+	s.advance(s.now + 30*time.Second)
+	if s.ready() != 1 || !s.running().deployments[0].core.Runs(f.published.id) {
+		t.Fatal("the release has not taken over")
+	}
+	if s.fewest == 0 {
+		bug.Errorf("no instance was ready while the successor started")
 	}
 }
