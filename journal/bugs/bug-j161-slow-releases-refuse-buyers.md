@@ -1,4 +1,4 @@
-# J161: a fleet that cannot copy a release in time refuses buyers (open for copies of over 20 s)
+# J161: a fleet that cannot copy a release in time refuses buyers (open for copies of about 40 s or more)
 
 **How it showed.** In the simulator, 12 nodes get a new 600 MB image every 10 s. From 50 to 80 s, 38% of the buyers were lost on 100 Mbit/s links,
 37% at 200, 36% at 300, where one copy takes 12 s, and none at 500 or more. With a release every 30 s, 17% were lost at 200 Mbit/s.
@@ -52,22 +52,36 @@ An outpaced node now breaks them off. Runs of 80 s also hid most of the loss at 
 
 **Earlier failures.** Letting every node copy at full speed from the start, or after 10 s, without finishing copies, lost about as many as before.
 
-**Not built.** Having the planners hold a whole fleet to one revision until all have it. Nodes now copy several revisions at a time from the same few
-holders, so near the bound a copy takes longer than its link alone would need. That may be part of the loss at 150 Mbit/s.
-
 **Ordinary releases.** One release, and two that were 1, 2, 3, 5 or 8 s apart, at 1,000, 2,000 and 10,000 Mbit/s: in 17 of the 18 runs the last old instance
 went at the same time as before, to 0.1 s. In the other it went 1.3 s sooner. On slow links the second of two releases waits for the rest of the copy in hand.
 
+## Holding a fleet to one revision
+
+No order of copies gets past that bound, but the gap between releases is the publisher's to choose. It now waits before it commits, while
+nodes that will have the last release in time are still copying it. Every copy then begins as its release lands, and has the whole 40 s.
+Buyers lost, as above:
+
+| Mbit/s, seconds between releases | 150, 10 | 120, 10 | 100, 10 | 200, 3 |
+|---|---|---|---|---|
+| No wait | 9.8% | 25% | 27% | 0.10% |
+| While over half of the instances are on nodes where the newest is arriving | 6.3% | 20% | 31% | 0.42% |
+| **While two nodes with over an eighth of them lack it, those with a copy in hand too** | 0 | 0 | 7.7% | 0 |
+
+Waiting for half failed because the other half then had a copy in hand, and never counted again. One slow node still holds nothing up,
+unless it runs most instances. The cost is that such a fleet gets a release only as often as it can copy one, and that a release within
+40 s of the last waits 1 s for a frozen node.
+
 ## What stays
 
-A node that has neither a current image nor one that was replaced under 40 s ago has nothing that it may sell. Copies of 20 s to *g*/2 + 20 s still lose
-some buyers, as the columns for 150 Mbit/s show. Beyond that, refusing buyers and selling withdrawn prices without end are the only choices.
+Open for a copy that takes nearly 40 s, or longer. A node that has neither a current image nor one that was replaced under 40 s ago has
+nothing that it may sell, so refusing buyers and selling withdrawn prices without end are the only choices.
 
 **Tests.** `TestFleetFinishesTheCopiesThatReleasesOvertake` and `TestNoNodeStartsTheCopyInHandAfterARollback` in the simulator, and
 `TestNodeThatRefreshesOutpaceFinishesItsCopy` and `TestCopyInHandIsNamedAndEndsWithARollback` on real nodes with a modelled slow link, all fail without the fix.
 `TestRandomReleaseSchedules` now counts the limit from the replacement, and checks that no node goes back. It passed 3,000 new seeds from 5200001, once;
 183 of them had an interim revision.
-`TestFleetKeepsSellingThoughReleasesOutpaceItsCopies`, where a copy takes 36 s, is still an expected failure, with 12% lost.
+`TestFleetKeepsSellingThoughReleasesOutpaceItsCopies` and `TestReleaseWaitsWhileMostInstancesAwaitTheOneBefore` show the wait.
+`TestFleetKeepsSellingThoughACopyOutlastsTheLimit` is an expected failure.
 
 **Judged too early.** `TestCopyInHandIsNamedAndEndsWithARollback` failed in a full run: the node never held a copy in hand. In six traced runs a copy of 25 s had 11.6% after 5 s where 11.3% was
 needed to keep it, since its first seconds bring little. That this was the failure is inferred from the margin. The rate now leaves out the first 2 s. The table above is from before that.

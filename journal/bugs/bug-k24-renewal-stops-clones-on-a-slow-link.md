@@ -10,5 +10,5 @@
 
 **Test.** `TestSlowCopyStopsTheClonesOfAReleaseButNotOfARenewal`.
 
-**Cost, and what is left.** [Releases on slow links](bug-j161-slow-releases-refuse-buyers.md) still refuse buyers. Holding a fleet to
-one revision was not tried.
+**Cost, and what is left.** [Releases on slow links](bug-j161-slow-releases-refuse-buyers.md) are held to one revision at a time, and
+still refuse buyers if one copy takes nearly 40 s.
