@@ -1,0 +1,9 @@
+# J1528: a stop just after a release that drops `calls` ends the callee before the old revision, whose orders are lost
+
+Open. Found by a model testing calls from outside. It is a narrow variant of T15. A server sends its orders to a callee 3 s after
+SIGTERM. A release drops that callee from `calls`, and all nodes are stopped as soon as `deploy` returns. 20 of 20 confirmed orders
+are lost. If the release keeps `calls`, all arrive.
+
+**Promise.** When all nodes stop together, callers end before their callees.
+
+**Cause.** `callGraph` has only the revisions that get traffic, and not those whose instances are still finishing.
