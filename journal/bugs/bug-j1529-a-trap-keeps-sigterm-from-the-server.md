@@ -1,0 +1,10 @@
+# J1529: under `npm start` and a script with a `trap`, the server gets no SIGTERM, and loses its confirmed orders
+
+Open. Found by a model testing stops from outside. It is a regression: a219218a loses nothing. `npm start` runs a bash script that
+has `trap 'rm -rf $dir' EXIT INT TERM` and then runs `node s.js`, which saves its orders on SIGTERM. After `forktree delete`, 20 of
+20 are lost. So they are with `sh -c` in npm's place. With a trap for EXIT alone, all arrive.
+
+**Promise.** A server gets SIGTERM after its last request, and SIGKILL only after `grace`.
+
+**Cause.** Since 33e3ad7e, `termination.advance` signals only processes that have lost their parent, also after half of `grace`. A
+shell puts its trap off until its foreground command has ended, so it lives on, and the server below it is never such a process.
