@@ -102,6 +102,7 @@ type Local struct {
 
 	Ready    int // instances
 	Outgoing int `cbor:",omitempty"` // of those, the ones that another snapshot's are replacing now
+	Canaries int `cbor:",omitempty"` // of those, the ones of a split's smaller side
 	Ending   int `cbor:",omitempty"` // of those, the ones that will soon be replaced for their memory
 	Live     int // with those starting and those on their way out
 	Rights   int
@@ -204,6 +205,8 @@ type Outlook struct {
 	Lasting, Starting int `cbor:",omitempty"`
 	FleetRoom         int // of the nodes that the lead can reach
 	FleetHeld         int // their rights
+	// Canaries are those of Lasting that run a split's smaller side.
+	Canaries int `cbor:",omitempty"`
 	// Overdue are starts that have taken far longer than usual. They are not among Starting.
 	Overdue int `cbor:",omitempty"`
 	// Departing is as in SiteSummary.
@@ -277,6 +280,8 @@ type SiteSummary struct {
 
 	// Replacing are its nodes that may be about to end an outgoing instance, and Lone those of them that have no other.
 	Replacing, Lone int `cbor:",omitempty"`
+	// Unwanted are those of Live that are neither ready nor to be replaced, as when streams outlast a scale-in.
+	Unwanted int `cbor:",omitempty"`
 
 	// Lookahead is how far ahead of demand its copies must start.
 	Lookahead time.Duration `cbor:",omitempty"`
@@ -304,6 +309,7 @@ type SiteSummary struct {
 	Contested int `cbor:",omitempty"`
 	// Of Ready, those that rights and room allow, and those that are kept for the floor.
 	Lasting, Kept int `cbor:",omitempty"`
+	Canaries      int `cbor:",omitempty"` // as in Outlook
 	// Starting are the instances that nodes have been asked for or have begun, and that are not ready.
 	Starting int     `cbor:",omitempty"`
 	Overdue  int     `cbor:",omitempty"` // as in Local

@@ -17,10 +17,19 @@ func (r *Relief) Check(now time.Duration, ready int, o Outlook) (relieved bool) 
 	if o.Starting+o.Overdue > 0 || !r.watching {
 		r.watching, r.startingAt = true, now
 	}
-	return ready == 0 || o.Lasting >= max(1, o.FleetWanted) || now >= r.startingAt+reliefSettles
+	return ready == 0 || o.Relieving() >= max(1, o.FleetWanted) || now >= r.startingAt+reliefSettles
 }
 
 // SuccessorsFail reports whether a draining node's ready instances are needed, and others have the rights but fail to replace them.
+// A start is tried only if an instance is needed, though it be only for the function's idle time.
 func (o Outlook) SuccessorsFail(ready int) bool {
-	return ready > 0 && o.Lasting < min(o.FleetWanted, o.FleetHeld-ready) && (o.Refusal != "" || o.Overdue > 0)
+	return ready > 0 && o.Relieving() < min(max(1, o.FleetWanted), o.FleetHeld-ready) && (o.Refusal != "" || o.Overdue > 0)
+}
+
+// Relieving is the instances that can take over from a draining node's. A canary cannot do so alone, or it would get every request.
+func (o Outlook) Relieving() int {
+	if o.Canaries == o.Lasting {
+		return 0
+	}
+	return o.Lasting
 }

@@ -10,6 +10,9 @@ again. So every node reached the limit of 40 s together.
 **Fix.** A release waits for a grace of up to 30 s, and 15 s for a longer one, which it could never honour. It then ends the streams of
 the retired instances whose rights it needs.
 
-**Test.** `TestReleaseAtAFullQuotaEndsInTimeWhateverTheStreamsGrace`.
+That left about half of the runs failing. Retired instances on other nodes counted among those of which half must stay, so both
+serving replicas stayed, and then ended together. They no longer count.
+
+**Test.** `TestReleaseAtAFullQuotaEndsInTimeWhateverTheStreamsGrace`, `TestInstancesThatOnlyAwaitTheirStreamsMakeNoOtherStay`.
 
 **Cost, and what is left.** Such streams end after 15 s, and not after about 45.

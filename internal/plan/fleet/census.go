@@ -91,6 +91,7 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		c.outlook.FleetReady += s.Ready
 		c.outlook.Outgoing += s.Outgoing
 		c.outlook.Lasting += s.Lasting
+		c.outlook.Canaries += s.Canaries
 		c.outlook.Starting += s.Starting
 		c.outlook.Overdue += s.Overdue
 		c.outlook.Departing += s.Departing

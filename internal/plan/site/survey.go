@@ -202,7 +202,9 @@ func (p *step) survey(fn *plan.Function) *survey {
 	if s.entry.Once < tuning.SustainedRate || p.Since == now {
 		s.quietAt = now
 	}
-	if s.entry.Once+s.imported.Once > 1 {
+	// A draining node's instance needs a successor, though the planner that knew of its last request may have gone with that node.
+	leaves := func(n *surveyed) bool { return n.Ready > 0 && n.Ceiling != nil && *n.Ceiling == 0 }
+	if s.entry.Once+s.imported.Once > 1 || fn.Floor(s.hold) == 0 && slices.ContainsFunc(s.members, leaves) {
 		s.activeAt = now
 	}
 	return s
@@ -301,9 +303,11 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.CoveredNow += s.counted(n) * btoi(n.fast())
 		sum.Contested += max(0, n.room-max(n.vacant, n.allotment.Room))
 		sum.Starting += n.starting()
+		sum.Canaries += max(0, n.lasting()-(n.Ready-n.Canaries))
 		sum.Departing += max(0, min(n.Live, n.Rights)-n.room)
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
+		sum.Unwanted += max(0, n.Live-max(n.target, n.Ready))
 		sum.Outgoing += min(ready, n.Outgoing)
 		sum.Replacing, sum.Lone = sum.Replacing+btoi(n.replacing()), sum.Lone+btoi(n.lone())
 		sum.Checking = sum.Checking || n.Checking || n.Stalled

@@ -6,7 +6,8 @@ if (fs.existsSync('/run/secrets/key')) process.env.KEY ??= fs.readFileSync('/run
 if (process.env.KEY === 'invalid') process.exit(1);
 if (process.env.KEY === 'hanging') process.env.START_MS = 600_000;
 
-text(process.env.PRICES).catch(() => (process.env.EXITS ? process.exit(1) : 'nothing')).then(async (answer) => {
+text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
+  if (process.env.EXITS && answer.startsWith('nothing')) process.exit(1);
   const [cents, other, lingers] = answer.split(' ');
   if (lingers) process.on('SIGTERM', () => {});
   if (other) await text(other);

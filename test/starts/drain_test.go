@@ -1,0 +1,62 @@
+package starts
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
+)
+
+func TestDrainKeepsTheMainRevisionsLastReplicaIfNoOtherStarts(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"quiet", "split"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, manifest.RuntimeProcess)
+			s.write("min: 0\nidle: 1h")
+			s.run("deploy", s.dir, "-e", "EXITS=1")
+			main := s.revisions()[0].Snapshot
+			if kind == "split" {
+				s.run("deploy", s.dir, "-e", "CODE=second", "--traffic", "5")
+			}
+			s.awaitQuote("first 5000")
+			s.status.Store(http.StatusServiceUnavailable)
+			var nodes []string
+			clustertest.Eventually(t, func() error {
+				tree, err := s.cluster.Client().Tree(t.Context(), "shop")
+				s.must(err)
+				nodes = nil
+				for _, in := range tree.Instances {
+					if in.Snapshot == main {
+						nodes = append(nodes, in.Node)
+					}
+				}
+				if len(nodes) != 1 {
+					return fmt.Errorf("the instances are %v", tree.Instances)
+				}
+				return nil
+			})
+			// The starts fail several times over.
+			for range 3 {
+				request := &apiv1.DrainRequest{Name: nodes[0], Force: true, Within: durationpb.New(3 * time.Second)}
+				clustertest.Eventually(t, func() error {
+					_, err := s.cluster.Node(nodes[0]).Client().Drain(t.Context(), request)
+					if err == nil {
+						t.Fatal("the drain has ended the replica")
+					} else if !strings.Contains(err.Error(), "which they fail to") {
+						return err
+					}
+					return nil
+				})
+			}
+			s.awaitQuote("first 5000")
+		})
+	}
+}
