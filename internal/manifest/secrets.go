@@ -44,6 +44,8 @@ type HeldSecrets struct {
 	Replaced []string `json:"replaced,omitempty"`
 	// Untried names those of Replaced whose values here are still valid, since nothing has started on a newer one yet.
 	Untried []string `json:"untried,omitempty"`
+	// Strict says that any deletion stops new instances. Formats before 4 let them start after one, and left no mark of it.
+	Strict bool `json:"strict,omitempty"`
 }
 
 // ReplacedBy returns a copy that notes the values that a newer start had in place of these. Either may be nil.
@@ -67,12 +69,12 @@ func (h *HeldSecrets) WithReplaced(names []string) *HeldSecrets {
 	}
 	all := slices.Concat(h.Replaced, names)
 	slices.Sort(all)
-	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Replaced: slices.Compact(all), Untried: namesWithout(h.Untried, names)}
+	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Strict: h.Strict, Replaced: slices.Compact(all), Untried: namesWithout(h.Untried, names)}
 }
 
 // WithoutUntried returns a copy in which those no longer count as replaced.
 func (h *HeldSecrets) WithoutUntried() *HeldSecrets {
-	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Replaced: namesWithout(h.Replaced, h.Untried)}
+	return &HeldSecrets{Node: h.Node, SetAt: h.SetAt, Strict: h.Strict, Replaced: namesWithout(h.Replaced, h.Untried)}
 }
 
 func namesWithout(names, others []string) (left []string) {
@@ -88,6 +90,9 @@ func namesWithout(names, others []string) (left []string) {
 func (h *HeldSecrets) MayBeRevoked(name string) bool {
 	return slices.Contains(h.Replaced, name) && !slices.Contains(h.Untried, name)
 }
+
+// Needs reports whether no instance may start while the secret is not set.
+func (h *HeldSecrets) Needs(name string) bool { return h.Strict || slices.Contains(h.Replaced, name) }
 
 // TriesNewSecret reports whether the function's instances get a value with which nothing has started yet.
 func (f Function) TriesNewSecret() bool { return f.Holds != nil && len(f.Holds.Untried) > 0 }

@@ -52,14 +52,14 @@ func (dr *drainer) lackOfSuccessors(ctx context.Context, d *drain) string {
 	var last []manifest.Function
 	dr.loop.do(func() {
 		for _, f := range *dr.loop.functions.Load() {
-			if o := f.rules.Outlook(); f.pool.Status().Ready > 0 && o.Lasting == 0 && o.FleetWanted > 0 {
+			if f.pool.Status().Ready > 0 && f.rules.Outlook().Relieving() == 0 {
 				last = append(last, f.record.Spec)
 			}
 		}
 	})
 	const advice = "; `forktree node stop` ends its last instance regardless"
 	for _, spec := range last {
-		if gone := dr.catalog.View().DeletedSince(spec); len(gone) > 0 {
+		if gone := dr.catalog.View().Lacking(spec); len(gone) > 0 {
 			return fmt.Sprintf("the secret %s to be set, without which %s cannot start again", gone[0], spec.Name) + advice
 		}
 		if spec.ClonedAt(dr.loop.clock.Now()) && spec.AfterClone == "" { // the snapshot has what start-up read

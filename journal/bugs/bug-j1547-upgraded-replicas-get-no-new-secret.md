@@ -12,3 +12,8 @@ deploy, the value changes.
 
 **Cause.** A revision of 0.3 has no `Start.Reads`. The fix of J1322 excuses odd statuses then, but not a failed connection.
 Deploying again, as the changelog asks, ends it.
+
+**Why it stays.** Nothing that 0.3 stored tells a call that always failed from a host that is down today, and excusing it would bring
+[M1](bug-m1-rotation-during-an-outage.md) back for every upgraded server. A second start with the former secret fails in both cases.
+So the running instances stay, and one `forktree snapshot` or deploy sets the standard.
+`TestReplicasWithNoRecordMayDoWithoutAHostThatTheyNeverReached` is an expected failure.

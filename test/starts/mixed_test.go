@@ -2,6 +2,7 @@ package starts
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,10 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
+
+var order = flag.Uint64("order", 1, "seeds the order of an operator's steps")
 
 // An operator gives commands to a shop, and keeps what they have promised about its answers.
 type operator struct {
@@ -112,11 +116,11 @@ func (o *operator) awaitAnswers(more int) {
 	})
 }
 
-func TestMixedCommandsAndFaultsGiveNoWrongAnswer(t *testing.T) {
-	t.Parallel()
+// operate deploys a shop, and takes it through steps in a seeded order, under load.
+func operate(t *testing.T, maxAge string, plan func(*operator) []func()) {
 	o := &operator{shop: newShop(t, manifest.RuntimeProcess)}
 	o.changeKey()
-	o.write(o.cloned("1h") + "secret_env: {KEY: key}\nmin: 2")
+	o.write(o.cloned(maxAge) + "secret_env: {KEY: key}\nmin: 2")
 	o.deploy(nil)
 	ctx, stop := context.WithCancel(t.Context())
 	var buyers sync.WaitGroup
@@ -129,52 +133,109 @@ func TestMixedCommandsAndFaultsGiveNoWrongAnswer(t *testing.T) {
 			}
 		})
 	}
-	steps := []func(){
-		func() { // a rollback to a snapshot with a revoked key
-			before := o.main
-			o.deploy(nil)
-			o.rotate()
-			o.redirect([]string{before}, "rollback", "shop", "--wait", "2m")
-			o.awaitKey()
-		},
-		func() { // a split whose main side is renewed in place, for the key that the other has
-			o.deploy([]string{o.main}, "--traffic", "10")
-			o.changeKey()
-			o.deploy([]string{o.main}, "--traffic", "30")
-			o.awaitKey()
-			o.redirect([]string{o.main}, "rollback", "shop", "--wait", "2m")
-		},
-		func() { // a rotation during an outage
-			before := o.revisions()[0].Number
-			o.status.Store(http.StatusBadGateway)
-			o.changeKey()
-			clustertest.Eventually(o, func() error {
-				said := o.run("events", "--last", "500")
-				if !strings.Contains(said, "status 502") && o.revisions()[0].Number == before {
-					return fmt.Errorf("the events are:\n%s", said)
-				}
-				return nil
-			})
-			o.awaitAnswers(100)
-			o.status.Store(0)
-			o.rotate()
-		},
-		func() { // a crash during a rotation
-			o.changeKey()
-			o.must(o.cluster.Nodes[0].Kill())
-			o.must(o.cluster.Nodes[0].Restart())
-			o.must(o.cluster.Nodes[0].WaitReady(ctx))
-			o.awaitKey()
-		},
-		func() {
-			o.run("delete", "shop")
-			o.rotate()
-			o.deploy(nil)
-		},
-	}
-	for _, step := range rand.New(rand.NewPCG(1, 1)).Perm(len(steps)) {
+	steps := plan(o)
+	for _, step := range rand.New(rand.NewPCG(*order, 1)).Perm(len(steps)) {
 		t.Log("step", step)
 		steps[step]()
 		o.awaitAnswers(20)
 	}
+}
+
+func TestMixedCommandsAndFaultsGiveNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	operate(t, "1h", func(o *operator) []func() {
+		return []func(){
+			func() { // a rollback to a snapshot with a revoked key
+				before := o.main
+				o.deploy(nil)
+				o.rotate()
+				o.redirect([]string{before}, "rollback", "shop", "--wait", "2m")
+				o.awaitKey()
+			},
+			func() { // a split whose main side is renewed in place, for the key that the other has
+				o.deploy([]string{o.main}, "--traffic", "10")
+				o.changeKey()
+				o.deploy([]string{o.main}, "--traffic", "30")
+				o.awaitKey()
+				o.redirect([]string{o.main}, "rollback", "shop", "--wait", "2m")
+			},
+			func() { // a rotation during an outage
+				before := o.revisions()[0].Number
+				o.status.Store(http.StatusBadGateway)
+				o.changeKey()
+				clustertest.Eventually(o, func() error {
+					said := o.run("events", "--last", "500")
+					if !strings.Contains(said, "status 502") && o.revisions()[0].Number == before {
+						return fmt.Errorf("the events are:\n%s", said)
+					}
+					return nil
+				})
+				o.awaitAnswers(100)
+				o.status.Store(0)
+				o.rotate()
+			},
+			func() { // a crash during a rotation
+				o.changeKey()
+				o.must(o.cluster.Nodes[0].Kill())
+				o.must(o.cluster.Nodes[0].Restart())
+				o.must(o.cluster.Nodes[0].WaitReady(t.Context()))
+				o.awaitKey()
+			},
+			func() {
+				o.run("delete", "shop")
+				o.rotate()
+				o.deploy(nil)
+			},
+		}
+	})
+}
+
+func TestRenewalsAmongCommandsAndFaultsGiveNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	operate(t, "16s", func(o *operator) []func() {
+		return []func(){
+			func() { // both sides of a split are renewed, and one is rolled back
+				o.deploy([]string{o.main}, "--traffic", "30")
+				o.awaitRenewal()
+				o.redirect([]string{o.main}, "rollback", "shop", "--wait", "2m")
+			},
+			func() { // an outage outlasts the snapshot's age
+				o.status.Store(http.StatusServiceUnavailable)
+				clustertest.Eventually(o, func() error { return o.failsWith([]string{"status"}, "status 503", "past its max_age") })
+				o.status.Store(0)
+				o.awaitRenewal()
+			},
+			func() { // a node sleeps through a rotation
+				o.must(o.cluster.Nodes[1].Pause())
+				clustertest.Eventually(o, func() error { // etcd may need a new leader
+					_, err := o.cluster.Client().SetSecret(o.Context(), "key", fmt.Append(nil, " ", o.key+1))
+					return err
+				})
+				o.key++
+				o.awaitRenewal()
+				o.must(o.cluster.Nodes[1].Resume())
+				o.awaitKey()
+			},
+			func() { // a rollback just after a mistyped secret
+				before := o.main
+				o.deploy(nil)
+				o.setKey("invalid")
+				o.redirect([]string{before}, "rollback", "shop", "--wait", "2m")
+				o.rotate()
+			},
+		}
+	})
+}
+
+// awaitRenewal returns once every snapshot that has traffic has been replaced.
+func (o *operator) awaitRenewal() {
+	before := o.revisions()
+	clustertest.Eventually(o, func() error {
+		for _, r := range o.revisions() {
+			if r.Percent > 0 && slices.ContainsFunc(before, func(old *apiv1.Revision) bool { return old.Snapshot == r.Snapshot }) {
+				return fmt.Errorf("revision %d has not been renewed", r.Number)
+			}
+		}
+		return nil
+	})
 }

@@ -191,3 +191,34 @@ func TestFormerValueIsNamedWhileANodeThatMayHaveItIsSilent(t *testing.T) {
 	s.must(silent.Restart())
 	await(0)
 }
+
+func TestRollbackIsRefusedIfItsOnlySecretFails(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write(s.cloned("never") + "min: 1\nsecret_env: {KEY: key}")
+	s.run("deploy", s.dir)
+	s.write("clone: false\nsecret_env: {KEY: key}")
+	s.run("deploy", s.dir, "-e", "CODE=second")
+	s.setKey("B")
+	s.awaitQuote("second 5000B")
+	s.setKey("invalid")
+	s.must(s.failsWith([]string{"rollback", "shop"}, "nothing was changed", "present value of key"))
+	s.setKey("C")
+	s.run("rollback", "shop")
+	s.awaitQuote("first 5000C")
+}
+
+func TestDeletedSecretGetsNoFurtherTrafficAndNeverComesBack(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("leaked")
+	s.write("secret_env: {KEY: key}")
+	s.run("deploy", s.dir)
+	s.write("")
+	s.run("deploy", s.dir, "-e", "CODE=second", "--traffic", "60")
+	s.run("secret", "delete", "key", "--force")
+	s.must(s.failsWith([]string{"rollback", "shop"}, "nothing was changed", "deleted secret key"))
+	s.setKey("fresh")
+	s.awaitQuote("first 5000fresh")
+}

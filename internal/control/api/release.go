@@ -32,7 +32,13 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 	for number, percent := range request.Percents {
 		percents[int64(number)] = int(percent)
 	}
+	refusal := s.tryUnprovenSecrets(ctx, request.Function, percents)
 	err := s.writeFunction(ctx, request.Command, request.Function, func(ctx context.Context, cmd catalog.Command) error {
+		if refusal != nil {
+			if applied, err := s.config.Catalog.Applied(ctx, cmd); !applied {
+				return cmp.Or(err, refusal)
+			}
+		}
 		if err := s.checkCopiesForTraffic(ctx, cmd, request); err != nil {
 			return err
 		}

@@ -50,9 +50,11 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 			if r.Spec.Clone.Mode == manifest.CloneRefused && fn.InUse(r.Number) {
 				add(true, "revision %d of %s runs as replicas, since it does not meet the rules of `clone:`; deploy it again", r.Number, name)
 			}
-			if gone := c.view.DeletedSince(r.Spec); len(gone) > 0 && r.Percent > 0 {
+			if gone := c.view.Lacking(r.Spec); len(gone) > 0 && r.Percent > 0 {
 				add(false, "revision %d of %s can start no instance, and those that run still have the deleted secret %s; set it again, or deploy without it",
 					r.Number, name, strings.Join(gone, " and "))
+			} else if gone := c.view.DeletedSince(r.Spec); len(gone) > 0 && r.Percent > 0 {
+				add(false, "revision %d of %s still starts with the deleted secret %s; set it again, or deploy without it", r.Number, name, strings.Join(gone, " and "))
 			}
 			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
 				cure := "a new snapshot is on its way"
@@ -64,6 +66,9 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 				}
 				add(true, "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
 			}
+		}
+		if failure := c.failure(name); failure != "" && fn.Canary.Percent > 0 && c.ready[name] > 0 && !c.runs(fn.Snapshot.ID().String()) {
+			add(false, "revision %d of %s gets all its traffic, since revision %d fails to start on %s", fn.Canary.Revision, name, fn.Main, failure)
 		}
 		if text := c.shortOfInstances(fn); text != "" {
 			add(false, "%s", text)
@@ -102,6 +107,12 @@ func (c census) shortOfInstances(fn catalog.Function) string {
 		why = cmp.Or(failure, "`forktree events` shows what the nodes refuse")
 	}
 	return fmt.Sprintf("%s %s: %s", name, unmet.Unmet, why)
+}
+
+func (c census) runs(snapshot string) bool {
+	return slices.ContainsFunc(c.status.Nodes, func(node *apiv1.NodeStatusResponse) bool {
+		return slices.ContainsFunc(node.Instances, func(i *apiv1.Instance) bool { return i.Ready && i.Snapshot == snapshot })
+	})
 }
 
 func (c census) hasRoom(node *apiv1.NodeStatusResponse) bool {

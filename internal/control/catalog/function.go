@@ -186,8 +186,9 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		}
 		view, spec := c.View(), spec
 		rotated := view.RotatedSince(spec)
-		if len(rotated) > 0 && rollout.Automatic { // the newest value has not been seen to work
-			return nil, fmt.Errorf("secret %s %w", rotated[0], ErrOvertaken)
+		// The newest value has not been seen to work.
+		if changed := slices.Concat(rotated, view.DeletedSince(spec)); len(changed) > 0 && rollout.Automatic {
+			return nil, fmt.Errorf("secret %s %w", changed[0], ErrOvertaken)
 		}
 		spec.Holds = spec.Holds.WithReplaced(rotated)
 		if rollout.Renews != (snapshot.ID{}) {

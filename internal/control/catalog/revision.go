@@ -254,7 +254,8 @@ func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, ed
 			return err
 		}
 		for _, r := range f.Revisions() {
-			if gone := view.DeletedSince(r.Spec); len(gone) > 0 && f.hasShare(r.Number) && !before.hasShare(r.Number) {
+			was, _ := before.Numbered(r.Number)
+			if gone := view.DeletedSince(r.Spec); len(gone) > 0 && r.Percent > was.Percent {
 				return fmt.Errorf("nothing was changed, because revision %d starts with the deleted secret %s; set that again first", r.Number, gone[0])
 			}
 		}

@@ -86,3 +86,21 @@ func TestRevisionReturnsOnlyToAFormerSecretThatIsStillValid(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADeletionSinceFormat4StopsAnEarlierRevision(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	must(t, a.PutSecret(ctx, Command{}, "later", []byte("sealed")))
+	fn := spec(1)
+	fn.Holds = &manifest.HeldSecrets{SetAt: map[string]time.Time{"before": time.Unix(1, 0), "later": a.View().Secrets["later"].Updated}}
+	_, err := a.PublishSince(ctx, math.MaxInt64, fn, newSnapshot(), twoNodes, Rollout{})
+	must(t, err)
+	must(t, a.DeleteSecret(ctx, Command{}, "later", true))
+	if lacking := a.View().Lacking(a.View().Functions["f"].Spec); len(lacking) != 1 || lacking[0] != "later" {
+		t.Errorf("the revision cannot start for want of %v", lacking)
+	}
+	must(t, a.PutSecret(ctx, Command{}, "before", []byte("sealed")))
+	if holds := a.View().Functions["f"].Spec.Holds; !holds.MayBeRevoked("before") {
+		t.Errorf("once the secret is set again, the revision holds %+v", holds)
+	}
+}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,6 +27,9 @@ type Secret struct {
 
 // PutSecret sets a secret, or replaces it.
 func (c *Catalog) PutSecret(ctx context.Context, cmd Command, name string, sealed []byte) error {
+	if err := c.revokeIfDeleted(ctx, name); err != nil { // its deletion may have been cut short
+		return err
+	}
 	return c.changeSecret(ctx, cmd, name, nil, func(key string, old *mvccpb.KeyValue) (clientv3.Op, error) {
 		if old == nil && len(c.View().Secrets) >= maxSecrets {
 			return clientv3.Op{}, fmt.Errorf("the cluster has %d secrets already; delete one first", maxSecrets)
@@ -37,7 +41,7 @@ func (c *Catalog) PutSecret(ctx context.Context, cmd Command, name string, seale
 // DeleteSecret returns ErrNotFound if there is no such secret. Unless it is
 // forced, it refuses one that a function uses.
 func (c *Catalog) DeleteSecret(ctx context.Context, cmd Command, name string, force bool) error {
-	return c.changeSecret(ctx, cmd, name, []string{lastCommandKey}, func(key string, old *mvccpb.KeyValue) (clientv3.Op, error) {
+	err := c.changeSecret(ctx, cmd, name, []string{lastCommandKey}, func(key string, old *mvccpb.KeyValue) (clientv3.Op, error) {
 		if old == nil {
 			return clientv3.Op{}, fmt.Errorf("secret %s: %w", name, ErrNotFound)
 		}
@@ -46,6 +50,39 @@ func (c *Catalog) DeleteSecret(ctx context.Context, cmd Command, name string, fo
 		}
 		return clientv3.OpDelete(key), nil
 	})
+	if err != nil {
+		return err
+	}
+	return c.revokeIfDeleted(ctx, name)
+}
+
+// revokeIfDeleted marks the values that snapshots hold of a secret which is not set, so that a new value does not bring them back.
+func (c *Catalog) revokeIfDeleted(ctx context.Context, name string) error {
+	unmarked := func(r Revision) bool {
+		return slices.Contains(c.View().DeletedSince(r.Spec), name) && !r.Spec.Holds.MayBeRevoked(name)
+	}
+	for function, known := range c.View().Functions {
+		if !slices.ContainsFunc(known.Revisions(), unmarked) {
+			continue
+		}
+		err := c.updateFleet(ctx, []string{functionKey(function)}, func(r *reading) ([]clientv3.Op, error) {
+			f, err := r.function(function)
+			if err != nil {
+				return nil, err
+			}
+			f.editSecrets(func(_ int64, spec manifest.Function) *manifest.HeldSecrets {
+				if !unmarked(Revision{Spec: spec}) {
+					return spec.Holds
+				}
+				return spec.Holds.WithReplaced([]string{name})
+			})
+			return []clientv3.Op{putFunction(functionKey(function), f)}, nil
+		})
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Catalog) changeSecret(ctx context.Context, cmd Command, name string, reads []string,
@@ -111,4 +148,9 @@ func (v *View) DeletedSince(revision manifest.Function) []string {
 		_, set := v.Secrets[name]
 		return set
 	})
+}
+
+// Lacking lists those of DeletedSince without which no instance of the revision starts.
+func (v *View) Lacking(revision manifest.Function) []string {
+	return slices.DeleteFunc(v.DeletedSince(revision), func(name string) bool { return !revision.Holds.Needs(name) })
 }

@@ -30,6 +30,20 @@ func (v *View) holdsOnceItServes(spec manifest.Function, before Function) *manif
 	return holds
 }
 
+// Unproven lists the secrets whose present values a revision would have to start with if it gained
+// traffic, with no former one to return to, though no revision has started with them yet.
+func (v *View) Unproven(f Function, r Revision) []string {
+	holds := r.Spec.Holds
+	if !f.hasShare(r.Number) {
+		holds = v.holdsOnceItServes(r.Spec, f)
+	}
+	return slices.DeleteFunc(v.RotatedSince(r.Spec), func(name string) bool {
+		return !holds.MayBeRevoked(name) || slices.ContainsFunc(f.Revisions(), func(other Revision) bool {
+			return other.Spec.Holds != nil && other.Spec.Holds.SetAt[name].Equal(v.Secrets[name].Updated)
+		})
+	})
+}
+
 // KeepFormerSecrets follows a start of the snapshot's revision that did not work with the new values that were
 // untried. Its instances get the snapshot's own again, as do those of any revision whose rotation has failed.
 func (c *Catalog) KeepFormerSecrets(ctx context.Context, function string, id snapshot.ID) error {

@@ -75,7 +75,7 @@ func (p *Publisher) mark(fn *manifest.Function) {
 	fn.Start, fn.Holds = manifest.Start{At: p.config.Now().UTC(), Node: p.config.Name}, nil
 	for _, name := range fn.SecretsInSnapshot() {
 		if fn.Holds == nil {
-			fn.Holds = &manifest.HeldSecrets{Node: p.config.Name, SetAt: map[string]time.Time{}}
+			fn.Holds = &manifest.HeldSecrets{Node: p.config.Name, SetAt: map[string]time.Time{}, Strict: true}
 		}
 		fn.Holds.SetAt[name] = p.config.Catalog.View().Secrets[name].Updated
 	}

@@ -81,7 +81,7 @@ func (s startSecrets) withoutReplaced(from Secrets, fn manifest.Function, out *o
 		return s, nil, nil
 	}
 	for name := range fn.Holds.SetAt {
-		if _, err := from.Read(name); errors.Is(err, ErrNoSecret) { // it may have been deleted because it leaked
+		if _, err := from.Read(name); errors.Is(err, ErrNoSecret) && fn.Holds.Needs(name) { // it may have been deleted because it leaked
 			return s, nil, err
 		}
 	}

@@ -148,3 +148,12 @@ func TestErrorUnderTLSThatIsExactlyAsLongAsTheDataIsDoubted(t *testing.T) {
 		bug.Errorf("the start would be published")
 	}
 }
+
+func TestReplicasWithNoRecordMayDoWithoutAHostThatTheyNeverReached(t *testing.T) {
+	bug := testenv.KnownBug(t, "J1547")
+	if said := script(nil).play(1).WorseThan(manifest.New("shop")); strings.Contains(said, "could not be reached") {
+		bug.Errorf("%s", said)
+	} else if said != "" {
+		t.Error(said)
+	}
+}
