@@ -29,8 +29,8 @@ const (
 	auditPath = "/audit"
 	// auditCopies is how many other nodes are offered such an entry, each for sharePatience.
 	auditCopies, sharePatience = 3, time.Second
-	// entryPatience, from a call's beginning, is the longest that its answer waits for its entry to be safe.
-	entryPatience = 2 * time.Second
+	// A call waits entryPatience for all copies of its entry, and firstCopyPatience for any.
+	entryPatience, firstCopyPatience = 2 * time.Second, 10 * time.Second
 )
 
 // KeepAuditLog stores entries until ctx ends.
@@ -44,43 +44,57 @@ func (s *Server) newEntry(r *http.Request, who caller, rule rule) audit.Entry {
 	}
 }
 
-// record adds an entry, and returns a function that waits for it to be safe.
-func (s *Server) record(e audit.Entry, outcome audit.Outcome, reason string) (await func(), err error) {
+// record adds an entry, and does not wait for it to be safe.
+func (s *Server) record(e audit.Entry, outcome audit.Outcome, reason string) (audit.Receipt, error) {
 	e.Outcome, e.Reason = outcome, reason
-	safe, err := s.audit.Add(e)
+	receipt, err := s.audit.Add(e)
 	if err != nil {
 		slog.Warn("an entry is missing from the audit log", "err", err, "token", e.Token, "action", e.Action, "outcome", outcome,
 			"subject", fmt.Sprintf("%.64s %.512s", e.Function, e.Details))
-		return func() {}, err
 	}
-	late := time.After(entryPatience)
-	return func() {
-		select {
-		case <-safe:
-		case <-late:
-		}
-	}, nil
+	return receipt, err
+}
+
+func awaitCopies(receipt audit.Receipt, recorded time.Time) {
+	ctx, cancel := context.WithDeadline(context.Background(), recorded.Add(entryPatience))
+	defer cancel()
+	receipt.Settle(ctx)
 }
 
 func (c *call) recordRefusal(why error) {
 	if c.rule.change != "" {
 		c.entry.Pool = audit.Refusals
-		await, _ := c.server.record(c.entry, audit.Refused, why.Error()) // it is refused either way
-		await()
+		if receipt, err := c.server.record(c.entry, audit.Refused, why.Error()); err == nil { // it is refused either way
+			awaitCopies(receipt, time.Now())
+		}
 	}
 }
 
-// recordBeginning does not hold the call up. Only the cluster's own token may go on unrecorded, so that an outage can be mended.
-func (c *call) recordBeginning() (err error) {
+// recordBeginning holds up only a change that has no transaction to carry its entry. For the others the cluster's own
+// token needs no room in the log, so that it can mend a full etcd.
+func (c *call) recordBeginning(ctx context.Context) error {
 	if c.rule.change == "" || c.rule.onlyRefusals {
 		return nil
 	}
-	await, err := c.server.record(c.entry, audit.Begun, "")
-	if err != nil && c.caller.Role != access.Owner {
+	began := time.Now()
+	receipt, err := c.server.record(c.entry, audit.Begun, "")
+	if err != nil {
+		if c.caller.Role == access.Owner && !c.rule.entryFirst {
+			return nil
+		}
 		return errorf(connect.CodeResourceExhausted, "nothing was changed, because %w; see `forktree status`", err)
 	}
-	c.awaitEntry = await
-	return nil
+	c.awaitEntry = func() { awaitCopies(receipt, began) }
+	if !c.rule.entryFirst {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstCopyPatience)
+	defer cancel()
+	if err = receipt.Kept(ctx); err != nil {
+		err = errorf(connect.CodeUnavailable, "nothing was changed, because %w; see `forktree status`", err)
+		c.end(nil, err)
+	}
+	return err
 }
 
 // end records a call's outcome. Of an error it takes only the code, since the text may quote a function's output.
@@ -202,12 +216,12 @@ func (s *Server) Audit(ctx context.Context, request *apiv1.AuditRequest) (*apiv1
 	return response, nil
 }
 
-func (s *Server) shareEntries(ctx context.Context, entries []audit.Entry) {
+func (s *Server) shareEntries(ctx context.Context, entries []audit.Entry) bool {
 	others := s.config.Catalog.View().Keepers(s.config.Name, s.config.Site, auditCopies)
 	body, _ := json.Marshal(entries) // plain data
 	ctx, cancel := context.WithTimeout(ctx, sharePatience)
 	defer cancel()
-	askEach(ctx, others, func(ctx context.Context, node string) (bool, error) {
+	kept, _ := askEach(ctx, others, func(ctx context.Context, node string) (bool, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, peerURL(node)+auditPath, bytes.NewReader(body))
 		if err != nil {
 			return false, err
@@ -216,15 +230,16 @@ func (s *Server) shareEntries(ctx context.Context, entries []audit.Entry) {
 		if err != nil {
 			return false, err
 		}
-		return true, response.Body.Close()
+		return response.StatusCode == http.StatusOK, response.Body.Close()
 	})
+	return slices.Contains(kept, true)
 }
 
 func (s *Server) adoptEntries(w http.ResponseWriter, r *http.Request) {
 	var entries []audit.Entry
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAnswerBytes)).Decode(&entries)
 	if err == nil {
-		err = s.audit.Adopt(entries)
+		err = s.audit.Adopt(r.Context(), entries)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

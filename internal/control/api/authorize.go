@@ -44,7 +44,7 @@ func (s *Server) serveByRule(w http.ResponseWriter, r *http.Request, rule rule, 
 		ctx = audit.NewContext(ctx, &c.entry)
 	}
 	if !isCall(r) {
-		if err := c.begin(routeRequest(cmp.Or(r.PathValue("function"), r.URL.Query().Get("function")))); err != nil {
+		if err := c.begin(ctx, routeRequest(cmp.Or(r.PathValue("function"), r.URL.Query().Get("function")))); err != nil {
 			refuse(w, r, err)
 			return
 		}
@@ -59,7 +59,7 @@ type routeRequest string
 func (r routeRequest) GetFunction() string { return string(r) }
 
 // begin returns why the call may not go on.
-func (c *call) begin(request any) error {
+func (c *call) begin(ctx context.Context, request any) error {
 	if c.rule.change != "" {
 		c.entry.Function, c.entry.Details = functionOf(request), detailsOf(request)
 	}
@@ -70,7 +70,7 @@ func (c *call) begin(request any) error {
 	if stop, ok := request.(*apiv1.StopRequest); ok && stop.Started == nil { // the first of two calls, which changes nothing
 		return nil
 	}
-	err := c.recordBeginning()
+	err := c.recordBeginning(ctx)
 	c.changing = err == nil && c.rule.change != "" && !c.rule.onlyRefusals
 	return err
 }
@@ -196,7 +196,7 @@ func (authorizer) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if !ok {
 			return next(ctx, request)
 		}
-		if err := c.begin(request.Any()); err != nil {
+		if err := c.begin(ctx, request.Any()); err != nil {
 			return nil, err
 		}
 		response, err := next(ctx, request)
@@ -220,7 +220,7 @@ func (authorizer) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 		if !ok {
 			return next(ctx, conn)
 		}
-		stream := &authorizedStream{StreamingHandlerConn: conn, call: c}
+		stream := &authorizedStream{StreamingHandlerConn: conn, ctx: ctx, call: c}
 		err := c.whyEnded(ctx, next(ctx, stream))
 		c.end(stream.last, err)
 		return c.caller.narrowError(err)
@@ -263,6 +263,7 @@ func (c *call) whyEnded(ctx context.Context, err error) error {
 // An authorizedStream is for calls with one request, which is read before their handler runs.
 type authorizedStream struct {
 	connect.StreamingHandlerConn
+	ctx      context.Context
 	call     *call
 	received bool
 	last     any // that was sent
@@ -275,7 +276,7 @@ func (s *authorizedStream) Receive(message any) error {
 		return err
 	}
 	s.received = true
-	return s.call.begin(message)
+	return s.call.begin(s.ctx, message)
 }
 
 func (s *authorizedStream) Send(message any) error {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/forktree/forktree/internal/control/access"
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -131,6 +132,20 @@ func (k *catalogKeyring) catchUpWith(ctx context.Context, node string) bool {
 	var theirs catalog.Progress
 	return k.config.Peers.getJSON(node, progressPath, nodePatience, &theirs) == nil &&
 		theirs.Epoch == k.config.Catalog.View().Epoch && k.config.Catalog.AwaitFleet(ctx, theirs.Changed) == nil
+}
+
+// unawareMajority returns the witnesses that have not confirmed a change, if they are enough to vouch for a node that lacks it.
+func unawareMajority(members []catalog.Member, unreachable []*apiv1.Unreachable) (unaware []string) {
+	all := witnesses(members)
+	for _, node := range unreachable {
+		if slices.Contains(all, node.Node) {
+			unaware = append(unaware, node.Node)
+		}
+	}
+	if len(unaware) <= len(all)/2 {
+		return nil
+	}
+	return unaware
 }
 
 // witnesses are the same for every node. They are drawn by a hash, since neighbouring names share a site.

@@ -15,6 +15,8 @@ type rule struct {
 	change string // its name in the audit log; empty if it only reads
 	// onlyRefusals are recorded of what leads up to a change, or changes nothing of the cluster.
 	onlyRefusals bool
+	// entryFirst is for a change that can take effect without a transaction of its node's. It waits until its entry is kept.
+	entryFirst bool
 }
 
 // A scope says what holds for a token that is limited to functions. Whichever it is, others' functions are taken out of the answer.
@@ -54,14 +56,14 @@ var rules = map[string]rule{
 
 	apiv1.FleetServiceDeployProcedure:         {role: access.Deployer, scope: oneFunction, change: "deploy"},
 	apiv1.FleetServiceOrderScaleProcedure:     {role: access.Deployer, scope: oneFunction, change: "scale", onlyRefusals: true},
-	apiv1.FleetServiceScaleProcedure:          {role: access.Deployer, scope: oneFunction, change: "scale"},
+	apiv1.FleetServiceScaleProcedure:          {role: access.Deployer, scope: oneFunction, change: "scale", entryFirst: true},
 	apiv1.ReleaseServiceSetTrafficProcedure:   {role: access.Deployer, scope: oneFunction, change: "traffic"},
 	apiv1.ReleaseServiceSetProcedure:          {role: access.Deployer, scope: oneFunction, change: "set"},
 	apiv1.ReleaseServiceRefreshProcedure:      {role: access.Deployer, scope: oneFunction, change: "snapshot"},
 	apiv1.ReleaseServiceAddWindowProcedure:    {role: access.Deployer, scope: oneFunction, change: "schedule add"},
 	apiv1.ReleaseServiceRemoveWindowProcedure: {role: access.Deployer, scope: oneFunction, change: "schedule remove"},
 
-	apiv1.RehearsalServiceBeginRehearsalProcedure: {role: access.Deployer, scope: oneFunction, change: "rehearse"},
+	apiv1.RehearsalServiceBeginRehearsalProcedure: {role: access.Deployer, scope: oneFunction, change: "rehearse", entryFirst: true},
 	apiv1.RehearsalServiceWatchRehearsalProcedure: {role: access.Deployer, scope: oneFunction, change: "rehearse", onlyRefusals: true},
 
 	"POST " + apiv1.UploadPath:                {role: access.Deployer, scope: ownFunctions, change: "deploy", onlyRefusals: true},
@@ -75,9 +77,9 @@ var rules = map[string]rule{
 	apiv1.AccessServiceTokensProcedure:         {role: access.Admin},
 	apiv1.AccessServiceCreateTokenProcedure:    {role: access.Admin, change: "token create"},
 	apiv1.AccessServiceRevokeTokenProcedure:    {role: access.Admin, change: "token revoke"},
-	apiv1.OperatorServiceDrainProcedure:        {role: access.Admin, change: "node drain"},
-	apiv1.OperatorServiceResumeProcedure:       {role: access.Admin, change: "node resume"},
-	apiv1.OperatorServiceStopProcedure:         {role: access.Admin, change: "node stop"},
+	apiv1.OperatorServiceDrainProcedure:        {role: access.Admin, change: "node drain", entryFirst: true},
+	apiv1.OperatorServiceResumeProcedure:       {role: access.Admin, change: "node resume", entryFirst: true},
+	apiv1.OperatorServiceStopProcedure:         {role: access.Admin, change: "node stop", entryFirst: true},
 	apiv1.FleetServiceRemoveNodeProcedure:      {role: access.Admin, change: "node remove"},
 	apiv1.NodeServiceFitProcedure:              {role: access.Admin},
 

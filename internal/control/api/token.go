@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -70,7 +71,13 @@ func (s *Server) RevokeToken(ctx context.Context, request *apiv1.RevokeTokenRequ
 		return nil, err
 	}
 	// A token may revoke itself, which ends ctx.
-	return &apiv1.RevokeTokenResponse{Name: request.Name, Unreachable: s.spread(context.WithoutCancel(ctx))}, nil
+	unreachable := s.spread(context.WithoutCancel(ctx))
+	if unaware := unawareMajority(s.config.Catalog.View().Members, unreachable); unaware != nil {
+		return nil, errorf(connect.CodeFailedPrecondition, "the revocation is recorded, but the token may still work on %s, which have not "+
+			"confirmed it and are enough to vouch for each other; reconnect them, or stop and remove them, and revoke it again",
+			strings.Join(unaware, ", "))
+	}
+	return &apiv1.RevokeTokenResponse{Name: request.Name, Unreachable: unreachable}, nil
 }
 
 // Tokens implements AccessService.

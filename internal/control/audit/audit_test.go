@@ -57,7 +57,10 @@ func (n *fakeNode) start(ctx context.Context) *Log {
 			n.stored = append(n.stored, entries...)
 			return nil
 		},
-		Share: func(_ context.Context, entries []Entry) { n.with(func() { n.shared = append(n.shared, entries...) }) },
+		Share: func(_ context.Context, entries []Entry) bool {
+			n.with(func() { n.shared = append(n.shared, entries...) })
+			return true
+		},
 		Save: func(text []byte) error {
 			n.with(func() { n.disk = text })
 			return nil
@@ -81,11 +84,11 @@ func TestEntriesWaitOutAnOutageAndARestart(t *testing.T) {
 		ctx, crash := context.WithCancel(t.Context())
 		log := node.start(ctx)
 		add := func(id string) {
-			safe, err := log.Add(Entry{ID: id, Pool: Changes, Outcome: Done})
+			receipt, err := log.Add(Entry{ID: id, Pool: Changes, Outcome: Done})
 			if err != nil {
 				t.Fatal(err)
 			}
-			<-safe
+			receipt.Settle(ctx)
 		}
 		check := func(stored, shared int, onDisk bool) {
 			t.Helper()

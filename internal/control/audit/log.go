@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/control/access"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -22,18 +24,21 @@ const (
 	storeTimeout, retryPause = 10 * time.Second, time.Second
 )
 
-// maxWaiting bounds the entries of a pool that one node holds for etcd.
+// maxWaiting bounds the entries of a pool that one node holds for etcd. The cluster's own token has as many again, so no other can shut it out.
 func (p Pool) maxWaiting() int { return p.Kept() / 4 }
 
 // ErrFull means that an entry was not recorded.
 var ErrFull = errors.New("too many entries of the audit log are waiting for etcd")
 
+// ErrUnkept means that an entry is only in memory so far.
+var ErrUnkept = errors.New("neither etcd nor any disk has taken the entry of the audit log")
+
 // Config connects a Log to its node.
 type Config struct {
 	// Store writes entries to etcd. It may be given one more than once.
 	Store func(context.Context, []Entry) error
-	// Share hands entries to the Adopt of some other nodes, if any answer.
-	Share func(context.Context, []Entry)
+	// Share hands entries to the Adopt of some other nodes, and reports whether any has kept them.
+	Share func(context.Context, []Entry) bool
 	// Save replaces what Load returns, also after a restart.
 	Save func([]byte) error
 	Load func() ([]byte, error)
@@ -41,8 +46,8 @@ type Config struct {
 
 // A Log holds a node's entries until etcd has them. It is safe for concurrent use.
 type Log struct {
-	config           Config
-	toStore, toSpool chan struct{}
+	config                   Config
+	toStore, toSave, toShare chan struct{}
 
 	mu      sync.Mutex
 	waiting []*waiting // oldest first
@@ -50,48 +55,102 @@ type Log struct {
 
 type waiting struct {
 	Entry
-	adopted bool
-	safe    chan struct{} // closed once etcd has it, or it has been saved and shared as far as that is possible
-	settle  func()        // closes safe
+	Receipt
+	due time.Time // when it has waited long enough for etcd
+}
+
+// A Receipt follows an entry to safety.
+type Receipt struct {
+	kept          latch // etcd or some disk has it
+	saved, shared latch // that has been tried, or has become needless
+}
+
+type latch struct {
+	done chan struct{}
+	set  func()
+}
+
+func newLatch() latch {
+	done := make(chan struct{})
+	return latch{done, sync.OnceFunc(func() { close(done) })}
+}
+
+func (l latch) await(ctx context.Context) bool {
+	select {
+	case <-l.done:
+	case <-ctx.Done():
+	}
+	return poll.Closed(l.done)
+}
+
+// Settle returns once the entry has all the copies that it can get for now, or ctx ends.
+func (r Receipt) Settle(ctx context.Context) {
+	r.saved.await(ctx)
+	r.shared.await(ctx)
+}
+
+// Kept returns once the entry would outlast its node's death, or ErrUnkept if ctx ends first.
+func (r Receipt) Kept(ctx context.Context) error {
+	if !r.kept.await(ctx) {
+		return ErrUnkept
+	}
+	return nil
 }
 
 // NewLog returns a log that stores nothing until it is run.
 func NewLog(config Config) *Log {
-	return &Log{config: config, toStore: make(chan struct{}, 1), toSpool: make(chan struct{}, 1)}
+	return &Log{config: config, toStore: make(chan struct{}, 1), toSave: make(chan struct{}, 1), toShare: make(chan struct{}, 1)}
 }
 
-// Add never blocks. The channel is closed once the entry is as safe as it can be made for now.
-func (l *Log) Add(e Entry) (safe <-chan struct{}, err error) { return l.add(e, false) }
+// Add never blocks.
+func (l *Log) Add(e Entry) (Receipt, error) { return l.add(e, false) }
 
-// Adopt takes on entries that another node could not store.
-func (l *Log) Adopt(entries []Entry) (err error) {
-	for _, e := range entries {
-		if _, full := l.add(e, true); full != nil {
-			err = full
-		}
+// Adopt takes on entries that another node could not store, and returns once they are kept.
+func (l *Log) Adopt(ctx context.Context, entries []Entry) error {
+	receipts, err := l.adopt(entries)
+	for _, r := range receipts {
+		err = cmp.Or(err, r.Kept(ctx))
 	}
 	return err
 }
 
-func (l *Log) add(e Entry, adopted bool) (<-chan struct{}, error) {
+func (l *Log) adopt(entries []Entry) (receipts []Receipt, err error) {
+	for _, e := range entries {
+		if r, full := l.add(e, true); full != nil {
+			err = full
+		} else {
+			receipts = append(receipts, r)
+		}
+	}
+	return receipts, err
+}
+
+func (l *Log) add(e Entry, adopted bool) (Receipt, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	inPool := 0
 	for _, w := range l.waiting {
-		if w.Pool == e.Pool {
+		if w.Pool == e.Pool && (w.Token == access.ClusterName) == (e.Token == access.ClusterName) {
 			inPool++
 		}
 	}
 	// Calls stop beginning early, which leaves room for the outcomes of those that have begun.
 	if limit := e.Pool.maxWaiting(); inPool >= limit || e.Outcome == Begun && inPool >= limit*4/5 {
-		return nil, ErrFull
+		return Receipt{}, ErrFull
 	}
-	w := &waiting{Entry: e.bounded(), adopted: adopted, safe: make(chan struct{})}
-	w.settle = sync.OnceFunc(func() { close(w.safe) })
+	w := &waiting{Entry: e.bounded(), Receipt: Receipt{newLatch(), newLatch(), newLatch()}}
+	if adopted { // which etcd has been slow to take already
+		w.shared.set()
+	} else {
+		w.due = time.Now().Add(storePatience)
+	}
 	l.waiting = append(l.waiting, w)
 	poll.Nudge(l.toStore)
-	poll.Nudge(l.toSpool)
-	return w.safe, nil
+	time.AfterFunc(time.Until(w.due), func() {
+		poll.Nudge(l.toSave)
+		poll.Nudge(l.toShare)
+	})
+	return w.Receipt, nil
 }
 
 // Waiting returns the entries that etcd is not known to have.
@@ -100,10 +159,7 @@ func (l *Log) Waiting() []Entry { return entriesOf(l.all()) }
 // Settle returns once all entries so far are as safe as they can be made for now, or ctx ends.
 func (l *Log) Settle(ctx context.Context) {
 	for _, w := range l.all() {
-		select {
-		case <-w.safe:
-		case <-ctx.Done():
-		}
+		w.Settle(ctx)
 	}
 }
 
@@ -120,11 +176,12 @@ func entriesOf(list []*waiting) (entries []Entry) {
 	return entries
 }
 
-// Run returns when ctx ends. A disk that hangs does not keep entries from etcd.
+// Run returns when ctx ends. A disk that hangs keeps entries neither from etcd nor from other nodes.
 func (l *Log) Run(ctx context.Context) {
 	var spooling sync.WaitGroup
 	defer spooling.Wait()
-	spooling.Go(func() { l.keepSpooling(ctx) })
+	spooling.Go(func() { l.keepSaving(ctx) })
+	spooling.Go(func() { l.keepSharing(ctx) })
 	for nudged(ctx, l.toStore) {
 		if err := l.store(ctx); err != nil {
 			poll.Sleep(ctx, retryPause)
@@ -152,46 +209,53 @@ func (l *Log) store(ctx context.Context) error {
 		l.waiting = slices.Delete(l.waiting, 0, len(batch))
 		l.mu.Unlock()
 		for _, w := range batch {
-			w.settle()
+			w.kept.set()
+			w.saved.set()
+			w.shared.set()
 		}
-		poll.Nudge(l.toSpool)
+		poll.Nudge(l.toSave)
 	}
 	return nil
 }
 
-// keepSpooling saves and shares the entries that etcd is slow to take. While etcd is well it touches no disk.
-func (l *Log) keepSpooling(ctx context.Context) {
-	onDisk := l.load()
-	for nudged(ctx, l.toSpool) {
-		patience, cancel := context.WithTimeout(ctx, storePatience)
-		l.Settle(patience)
-		late := patience.Err() != nil
-		cancel()
-		if ctx.Err() == nil && (late || onDisk) {
-			onDisk = l.spool(ctx)
+// overdue reports whether etcd has been slow to take an entry, and another way of keeping it has yet to be tried.
+func (w *waiting) overdue(way latch) bool { return !poll.Closed(way.done) && !time.Now().Before(w.due) }
+
+// keepSaving touches no disk while etcd is well.
+func (l *Log) keepSaving(ctx context.Context) {
+	for onDisk := l.load(); nudged(ctx, l.toSave); {
+		all := l.all()
+		if !onDisk && !slices.ContainsFunc(all, func(w *waiting) bool { return w.overdue(w.saved) }) {
+			continue
 		}
+		text, err := json.Marshal(entriesOf(all))
+		if err == nil {
+			err = l.config.Save(text)
+		}
+		if err != nil {
+			slog.Warn("entries of the audit log that wait for etcd could not be saved", "err", err)
+		}
+		for _, w := range all {
+			if err == nil {
+				w.kept.set()
+			}
+			w.saved.set()
+		}
+		onDisk = len(all) > 0
 	}
 }
 
-func (l *Log) spool(ctx context.Context) (onDisk bool) {
-	all := l.all()
-	unshared := slices.DeleteFunc(slices.Clone(all), func(w *waiting) bool { return w.adopted || poll.Closed(w.safe) })
-	var sharing sync.WaitGroup
-	if len(unshared) > 0 {
-		sharing.Go(func() { l.config.Share(ctx, entriesOf(unshared)) })
+func (l *Log) keepSharing(ctx context.Context) {
+	for nudged(ctx, l.toShare) {
+		unshared := slices.DeleteFunc(l.all(), func(w *waiting) bool { return !w.overdue(w.shared) })
+		kept := len(unshared) > 0 && l.config.Share(ctx, entriesOf(unshared))
+		for _, w := range unshared {
+			if kept {
+				w.kept.set()
+			}
+			w.shared.set()
+		}
 	}
-	text, err := json.Marshal(entriesOf(all))
-	if err == nil {
-		err = l.config.Save(text)
-	}
-	if err != nil {
-		slog.Warn("entries of the audit log that wait for etcd could not be saved", "err", err)
-	}
-	sharing.Wait()
-	for _, w := range all {
-		w.settle()
-	}
-	return len(all) > 0
 }
 
 func (l *Log) load() (onDisk bool) {
@@ -201,7 +265,7 @@ func (l *Log) load() (onDisk bool) {
 		err = json.Unmarshal(text, &entries)
 	}
 	if err == nil {
-		err = l.Adopt(entries)
+		_, err = l.adopt(entries)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("entries of the audit log that waited for etcd could not be read", "err", err)
