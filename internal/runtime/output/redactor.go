@@ -27,11 +27,13 @@ type Redactor struct {
 	mu      sync.Mutex
 	told    map[string]bool     // the secrets as they were given
 	byStart map[string][]string // their spellings, by the first minHiddenBytes
+	parts   parts
 	bytes   int
 }
 
 // Hide adds a secret. Each of its lines is hidden on its own, as it is and in the
-// spellings that logs and errors commonly give it. Any byte of those may be escaped.
+// spellings that logs and errors commonly give it. So are the credentials in it, and its
+// longer parts as they are. Any byte of those may be escaped.
 func (r *Redactor) Hide(secret []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -44,15 +46,23 @@ func (r *Redactor) Hide(secret []byte) {
 	r.told[string(secret)] = true
 	r.bytes += len(secret)
 	for line := range strings.Lines(string(secret)) {
-		if line = strings.TrimSpace(line); len(line) < minHiddenBytes {
-			continue
+		line = strings.TrimSpace(line)
+		r.parts.add(line)
+		for _, whole := range append(credentialsIn(line), line) {
+			r.hideSpellings(whole)
 		}
-		for _, spelling := range spellings(line) {
-			start := spelling[:minHiddenBytes]
-			if !slices.Contains(r.byStart[start], spelling) {
-				r.byStart[start] = append(r.byStart[start], spelling)
-				r.bytes += len(spelling)
-			}
+	}
+}
+
+func (r *Redactor) hideSpellings(plain string) {
+	if len(plain) < minHiddenBytes {
+		return
+	}
+	for _, spelling := range spellings(plain) {
+		start := spelling[:minHiddenBytes]
+		if !slices.Contains(r.byStart[start], spelling) {
+			r.byStart[start] = append(r.byStart[start], spelling)
+			r.bytes += len(spelling)
 		}
 	}
 }
@@ -125,6 +135,7 @@ func (r *Redactor) eachCandidate(start []byte, rest string, cut bool, visit func
 		for _, secret := range r.byStart[string(start[:minHiddenBytes])] {
 			visit(secret)
 		}
+		r.parts.each(start[:minHiddenBytes], visit)
 		return
 	}
 	if cut && len(start) > 0 && mayBeCut(rest) {

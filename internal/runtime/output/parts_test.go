@@ -1,0 +1,36 @@
+package output
+
+import "testing"
+
+func TestEveryLongPartOfASecretIsHidden(t *testing.T) {
+	for _, secret := range []string{"sk_live_51Hq7Zr9TxWb3Kd8NvYc", "correct-horse-battery", "7abcdefghijklmnopq8"} {
+		var r Redactor
+		r.Hide([]byte(secret))
+		for from := range len(secret) {
+			for to := from + longPart; to <= len(secret); to++ {
+				if got := r.Redact("<" + secret[from:to] + ">"); got != "<[secret]>" {
+					t.Errorf("%s was logged as %s", secret[from:to], got)
+				}
+			}
+		}
+	}
+}
+
+func TestCredentialsInASecretAreHiddenAndItsHostsAreNot(t *testing.T) {
+	var r Redactor
+	r.Hide([]byte("postgres://shop:sw%40rdf@orders.example.com:5432/tickets"))
+	r.Redact("a search between two secrets")
+	r.Hide([]byte("host=db password='open up' dbname=production"))
+	r.Hide([]byte(`{"user": "shop", "api_key": "rosebud"}`))
+	r.Hide([]byte("Zr9Tx/Wb3Kd8NvYc"))
+	for printed, want := range map[string]string{
+		"the password sw@rdf is wrong": "the password [secret] is wrong", "Basic c2hvcDpzd0ByZGY=": "Basic c2hvcDp[secret]Y=",
+		"tried open up": "tried [secret]", "key: rosebud": "key: [secret]", "key Zr9Tx%2FWb...": "key [secret]...",
+		`{"user": "shop", "api_key": "none"}`:   "",
+		"lookup orders.example.com:5432 failed": "", "a wrong password in production": "", "the key that ends in NvYc": "",
+	} {
+		if got := r.Redact(printed); got != want && (want != "" || got != printed) {
+			t.Errorf("%q was logged as %q", printed, got)
+		}
+	}
+}
