@@ -2,7 +2,9 @@ package process_test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 const nobody = 65534
@@ -28,12 +31,16 @@ func imageWithSecret(t *testing.T, user string) (*subject, []byte) {
 func checkNobodyReadsNothing(t *testing.T, in runtime.Instance) {
 	t.Helper()
 	expect(t, in, `answer = open("/run/secrets/db").read()`, "swordfish")
-	for _, name := range []string{"root/run/secrets/db", "environ", "maps"} {
-		cat := exec.Command("cat", fmt.Sprintf("/proc/%d/%s", in.PID(), name))
+	checkClosedToNobody(t.Errorf, in.PID())
+}
+
+func checkClosedToNobody(fail func(format string, args ...any), pid any) {
+	for _, name := range []string{"root/run/secrets/db", "environ", "maps", "mem"} {
+		cat := exec.Command("cat", fmt.Sprintf("/proc/%v/%s", pid, name))
 		cat.Dir, cat.Env = "/", []string{"LC_ALL=C"}
 		cat.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
 		if said, err := cat.CombinedOutput(); err == nil || !strings.Contains(string(said), "Permission denied") {
-			t.Errorf("reading its %s gave %.80q, %v", name, said, err)
+			fail("reading its %s gave %.80q, %v", name, said, err)
 		}
 	}
 }
@@ -74,5 +81,33 @@ func TestMachinesOtherUsersReadNoSecretOfAnImage(t *testing.T) {
 		if err := s.fitWith(map[string]any{"ExposedUser": nobody}).Err; !strings.Contains(fmt.Sprint(err), "this node's account nobody") {
 			t.Errorf("a node with the image's account gave %v", err)
 		}
+	}
+}
+
+func TestMachinesUserWithTheImagesNumberReadsNoClonesMemory(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J1600")
+	s, bundle := imageWithSecret(t, "65534:65534")
+	s.fn.Secrets = nil
+	contents, closer, err := s.Warm(t.Context(), s.fn, bundle, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { closer.Close() })
+	s.contents = contents
+	in := s.clone(s.whole())
+	checkClosedToNobody(t.Errorf, in.PID())
+	expect(t, in, `answer = os.getuid(), os.getgid(), os.getegid(), len(open("/proc/self/environ").read()) > 0`, "(65534, 65534, 65534, True)")
+
+	expect(t, in, `import subprocess, sys
+answer = subprocess.Popen([sys.executable, "-uc", "import signal; print(1); signal.pause()"], stdout=subprocess.PIPE).stdout.read(2)[0]`, "49")
+	var children []byte
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", in.PID()))
+	for _, list := range lists {
+		more, _ := os.ReadFile(list) // its thread may have ended
+		children = append(children, more...)
+	}
+	for child := range strings.FieldsSeq(string(children)) {
+		checkClosedToNobody(bug.Errorf, child)
 	}
 }

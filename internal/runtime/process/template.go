@@ -155,7 +155,7 @@ func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template
 	}
 	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
 		err = errors.Join(readJSON(t.jail.Root, checkpointPath, &t.checkpoint), t.image.mount(t.jail, memory))
-		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account), criu.Check(t.jail.Root))
+		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account), criu.Check(t.jail.Root), criu.Seclude(t.jail.Root, t.checkpoint.Account))
 	}
 	if err == nil {
 		names, _ := t.jail.Root.ReadFile(namesPath) // without it there are none

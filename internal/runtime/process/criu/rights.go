@@ -79,9 +79,10 @@ func (s *splitter) checkFilters() error {
 // checkRights looks at every thread of a clone that has not run yet.
 func checkRights(cell *jail.Cell, account warden.Account) error {
 	const none = "0000000000000000"
-	four := func(id uint32) string { return fmt.Sprint(id, id, id, id) }
+	ids := func(id, saved uint32) string { return fmt.Sprint(id, id, saved, id) }
 	want := map[string]string{
-		"Uid": four(account.UID), "Gid": four(account.GID), "Groups": strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(account.Groups))), "[]"),
+		"Uid": ids(account.UID, account.UID), "Gid": ids(account.GID, account.SavedGID()),
+		"Groups": strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(account.Groups))), "[]"),
 		"CapInh": none, "CapPrm": none, "CapEff": none, "CapAmb": none, "NoNewPrivs": "1", "Seccomp": "2",
 	}
 	checked := 0

@@ -25,3 +25,12 @@ func AccountOf(function string) Account {
 
 // IsFunctionUser reports whether AccountOf could return the user.
 func IsFunctionUser(uid uint32) bool { return uid >= firstUser && uid < firstUser+users }
+
+// SavedGID is the saved group of the account's clones. The kernel lets one process at another's memory only if all the ids of that
+// one are its own. An image's User may be an account of the machine too, so its clones save a group that nobody has.
+func (a Account) SavedGID() uint32 {
+	if IsFunctionUser(a.UID) {
+		return a.GID
+	}
+	return firstUser + users
+}
