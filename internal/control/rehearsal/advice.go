@@ -51,7 +51,7 @@ func (d *diagnosis) word(v verdict, s State) (evidence, advice string) {
 	case v.cause == Host && d.lateUnloaded && name == d.Function:
 		return fmt.Sprintf("%s. Even requests that found an instance free were late. It may call %s.", load, plot.Some(d.unseen(s))), hostAdvice
 	case v.cause == Host:
-		return fmt.Sprintf("%s. A request ran for %s, nearly all of it waiting. It may call %s.", load, span(s.RunTime), plot.Some(d.unseen(s))),
+		return fmt.Sprintf("%s. A request ran for %s, nearly all of it waiting. It may call %s.", load, span(max(s.RunTime, s.Held)), plot.Some(d.unseen(s))),
 			hostAdvice
 	case v.cause == Handler:
 		return fmt.Sprintf("A request to %s runs for %s, and the deadline is %s.", name, span(s.RunTime), span(d.Plan.Deadline)),
@@ -64,18 +64,18 @@ func (d *diagnosis) word(v verdict, s State) (evidence, advice string) {
 		fmt.Sprintf("See `forktree explain %s` and `forktree events`, and look at the network between here and the gateways.", name)
 }
 
-// instancesNeeded goes by the highest rate, and by what an instance answered while there was more than it could take.
+// instancesNeeded goes by the highest demand, and by what an instance answered while there was more than it could take.
 func (d *diagnosis) instancesNeeded(function string) int {
-	var peak, answered, ready float64
+	var answered, ready float64
 	most := 0
 	for _, m := range d.Moments {
 		s := m.Functions[function]
-		peak, most = max(peak, s.Offered), max(most, s.Ready+s.Starting)
+		most = max(most, s.Ready+s.Starting)
 		if s.Answered > 0 && (s.Dropped > 0 || s.Queued > 0) {
 			answered, ready = answered+s.Answered, ready+float64(s.Ready)
 		}
 	}
-	return max(most, 1, int(math.Ceil(headroom*peak*score.Ratio(ready, answered))))
+	return max(most, 1, int(math.Ceil(headroom*d.demand[function]*score.Ratio(ready, answered))))
 }
 
 // errorList words the kinds of error, the commonest first.

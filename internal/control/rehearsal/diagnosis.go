@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -68,7 +69,8 @@ func Diagnose(e Evidence) []Finding {
 		state       State // at its worst step
 	}
 	var accounts []*account
-	d := diagnosis{Evidence: e, best: bestLatencies(e.Moments), cost: costs(e.Moments), lateUnloaded: e.lateWithoutLoad()}
+	e.Moments = withHindsight(e.Moments)
+	d := diagnosis{Evidence: e, best: bestLatencies(e.Moments), cost: costs(e.Moments), demand: demands(e), lateUnloaded: e.lateWithoutLoad()}
 	for i, step := range e.Tally.Steps {
 		due, lost := time.Duration(i)*score.Step, step.Offered()-step[score.Good]
 		if lost == 0 {
@@ -117,9 +119,9 @@ func ranked(findings []Finding) []Finding {
 // A diagnosis steps through the evidence.
 type diagnosis struct {
 	Evidence
-	best        map[string]time.Duration
-	cost        map[string]float64
-	before, now map[string]State
+	best         map[string]time.Duration
+	cost, demand map[string]float64
+	before, now  map[string]State
 
 	lateUnloaded bool
 }
@@ -142,6 +144,26 @@ func (e Evidence) lateWithoutLoad() bool {
 	}
 	first := e.Moments[0].Functions[e.Function]
 	return first.Ready > 0 && first.Queued == 0 && own-callees > e.Plan.Deadline && callees < e.Plan.Deadline/2
+}
+
+// withHindsight gives each moment the Held that was measured over the time after it. A request that has
+// turned slow shows only once it has run for a while, and others are lost meanwhile.
+func withHindsight(moments []Moment) []Moment {
+	moments = slices.Clone(moments)
+	for i, m := range moments {
+		states := maps.Clone(m.Functions)
+		for _, later := range moments[i:] {
+			for name, s := range states {
+				s.Held = max(s.Held, later.Functions[name].Held)
+				states[name] = s
+			}
+			if later.At-m.At > rateSpan {
+				break
+			}
+		}
+		moments[i].Functions = states
+	}
+	return moments
 }
 
 // bestLatencies finds what each function's requests took at best, while it dropped none.
@@ -198,7 +220,7 @@ func (d *diagnosis) holdsUp(callee string, caller State) bool {
 
 // slowed reports whether a function's requests run for much longer than they once took.
 func (d *diagnosis) slowed(function string) bool {
-	best, now := d.best[function], d.now[function].RunTime
+	best, now := d.best[function], max(d.now[function].RunTime, d.now[function].Held)
 	return best > 0 && now > slowedBy*best && now-best > d.Plan.Deadline/10
 }
 

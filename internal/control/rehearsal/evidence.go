@@ -30,6 +30,7 @@ type FunctionReading struct {
 	Hosts     []string      `json:"hosts,omitempty"` // and databases, that it may call
 	Rights    int           `json:"rights,omitempty"`
 	Ready     int           `json:"ready,omitempty"`
+	Places    int           `json:"places,omitempty"` // for requests, in its ready instances
 	Starting  int           `json:"starting,omitempty"`
 	Replicas  bool          `json:"replicas,omitempty"` // its instances start themselves
 	Arriving  bool          `json:"arriving,omitempty"` // its image is on its way here
@@ -47,6 +48,7 @@ type Counters struct {
 	Entered  uint64        `json:"entered,omitempty"`
 	Answered uint64        `json:"answered,omitempty"`
 	Dropped  uint64        `json:"dropped,omitempty"` // refused or failed
+	Failed   uint64        `json:"failed,omitempty"`
 	Time     time.Duration `json:"time_ns,omitempty"` // the sum of those that have ended
 }
 
@@ -74,8 +76,10 @@ type State struct {
 	UsedCores, Cores, IdleCores float64
 
 	// These are means over the last second or so. The rates are in requests a second.
-	Offered, Answered, Dropped float64
-	Latency                    time.Duration
+	Offered, Answered, Dropped, Failed float64
+	Latency                            time.Duration
+	// Held is how long a request kept its place at least, if others queued throughout. It lags less than RunTime, which nodes smooth.
+	Held time.Duration
 }
 
 // rateSpan is the least span over which rates are taken.
@@ -90,11 +94,12 @@ type History struct {
 type counted struct {
 	at       time.Duration
 	counters map[[2]string]Counters // by node and function
+	taken    map[string]int         // each function's places on the nodes where it has a queue
 }
 
 // Add takes the readings of one time. silent nodes gave none.
 func (h *History) Add(at time.Duration, readings []Reading, silent int) {
-	now := counted{at, map[[2]string]Counters{}}
+	now := counted{at, map[[2]string]Counters{}, map[string]int{}}
 	h.recent = append(h.recent, now)
 	for len(h.recent) > 2 && at-h.recent[1].at >= rateSpan {
 		h.recent = h.recent[1:]
@@ -111,6 +116,9 @@ func (h *History) Add(at time.Duration, readings []Reading, silent int) {
 			if f.Ready > 0 || hasRoom(node, f) {
 				usable[name][node.Machine] = node
 			}
+			if f.Queued > 0 {
+				now.taken[name] += f.Places
+			}
 			key := [2]string{node.Node, name}
 			now.counters[key] = f.Counters
 			if old, known := before.counters[key]; known {
@@ -121,7 +129,9 @@ func (h *History) Add(at time.Duration, readings []Reading, silent int) {
 	for name, s := range states {
 		c, seconds := grown[name], (at - before.at).Seconds()
 		rate := func(n uint64) float64 { return score.Ratio(float64(n), seconds) }
-		s.Offered, s.Answered, s.Dropped = rate(c.Entered), rate(c.Answered), rate(c.Dropped)
+		s.Offered, s.Answered, s.Dropped, s.Failed = rate(c.Entered), rate(c.Answered), rate(c.Dropped), rate(c.Failed)
+		taken := slices.MinFunc(h.recent, func(a, b counted) int { return a.taken[name] - b.taken[name] }).taken[name]
+		s.Held = (at - before.at) * time.Duration(taken) / time.Duration(max(c.Answered+c.Failed, uint64(taken), 1))
 		s.Latency = c.Time / time.Duration(max(c.Answered+c.Dropped, 1))
 		s.Cores, s.IdleCores = usable[name].cores()
 		s.Silent = silent
@@ -153,12 +163,12 @@ func (s State) with(node Reading, f FunctionReading) State {
 
 // plusGrowth adds what a node has counted between two readings, unless it has restarted between them.
 func (c Counters) plusGrowth(old, now Counters) Counters {
-	if now.Entered < old.Entered || now.Answered < old.Answered || now.Dropped < old.Dropped {
+	if now.Entered < old.Entered || now.Answered < old.Answered || now.Dropped < old.Dropped || now.Failed < old.Failed {
 		return c
 	}
 	return Counters{
 		Entered: c.Entered + now.Entered - old.Entered, Answered: c.Answered + now.Answered - old.Answered,
-		Dropped: c.Dropped + now.Dropped - old.Dropped, Time: c.Time + now.Time - old.Time,
+		Dropped: c.Dropped + now.Dropped - old.Dropped, Failed: c.Failed + now.Failed - old.Failed, Time: c.Time + now.Time - old.Time,
 	}
 }
 
