@@ -113,7 +113,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.closeOrLeave("the stored copies", n.depot)
 	secrets := secrets{n.catalog, identity.NewSealer(n.Token)}
 	n.calls = calls.NewListener()
-	services := wasm.Services{Secret: secrets.Read, Output: n.output.Add, Calls: n.calls}
+	services := wasm.Services{Screen: n.hasMetrics, Secret: secrets.Read, Output: n.output.Add, Calls: n.calls}
 	n.databases = pgpool.New(n.Name, services.Secret)
 	services.Databases = n.databases
 	defer n.databases.Close()
@@ -123,7 +123,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	permits := connlimit.New(context.WithoutCancel(ctx), n.catalog) // a draining node still connects
 	defer permits.Close()                                           // after the runtime has closed its connections
-	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: permits, Calls: n.calls, NodeNumber: n.catalog.Number})
+	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: permits, Calls: n.calls, NodeNumber: n.catalog.Number,
+		Screen: n.hasMetrics})
 	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: servers}
 	defer n.runtime.Close()
 	if n.Hooks.WrapRuntime != nil {
@@ -173,9 +174,13 @@ func (n *node) prepareGateway() (tracer *tracing.Tracer, err error) {
 }
 
 func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
+	metrics, err := n.metricsAddresses(ctx)
+	if err != nil {
+		return nil, err
+	}
 	self := catalog.Member{
 		Name: n.Name, Site: n.Site, Room: n.Room, Machine: cores.ThisMachine().ID(), PeerAddr: n.advertised(n.transport.Addr()),
-		GatewayURL: "http://" + n.advertised(n.GatewayListen), ControlURL: "https://" + n.advertised(n.ControlListen),
+		GatewayURL: "http://" + n.advertised(n.GatewayListen), ControlURL: "https://" + n.advertised(n.ControlListen), Metrics: metrics,
 	}
 	if n.certificates != nil {
 		self.GatewayURL = "https://" + n.advertised(n.GatewayListen)

@@ -48,7 +48,7 @@ func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
 			Quota: spec.Quota, Calls: spec.Calls, Hosts: slices.Concat(spec.AllowHosts, spec.Databases),
 			Rights: status.Rights, Ready: status.Ready, Starting: status.Live - status.Ready, Queued: status.Queued,
 			Arriving: status.Copy == plan.Arriving, Full: ceiling != nil && status.Live >= *ceiling, Failure: status.LastFailure,
-			UsedCores: status.Usage.Cores, StartTime: status.StartTime, RunTime: f.pool.RunTime(), Places: status.Ready * spec.Concurrency,
+			UsedCores: status.Usage.Cores, StartTime: status.StartTime, RunTime: f.pool.RunTime(), Places: status.Ready * spec.Lanes(),
 			Counters: rehearsal.Counters{
 				Entered: counters.Entered, Answered: counters.Answered, Dropped: counters.Refused + counters.Failed,
 				Failed: counters.Failed, Time: counters.RequestTime,

@@ -29,7 +29,7 @@ func (n *node) serve(stop context.Context) error {
 	scrape := n.metricsHandler()
 	publisher := publish.New(publish.Config{
 		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
-		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now, FetchImage: oci.Fetch,
+		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now, FetchImage: oci.FetchBehind(n.hasMetrics),
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)

@@ -1,15 +1,30 @@
-# J1120: beside real buyers, a trace or context does not mark a call after the answer (open)
+# J1120: a trace or a context alone cannot say whether an order is real
+
+Open.
 
 **Found by.** The model that fixed J1341.
 
 **How it showed.** A shop with real buyers answers a rehearsed order, and then calls with only its trace or Go context. The call has
-`Forktree-Maybe-Rehearsal`, so it is charged.
+`Forktree-Maybe-Rehearsal`, so it is charged. The other way round, a loop that a rehearsed request began marks real orders, while that
+request is open or its instance has no buyers.
 
-**Cause.** Nothing tells that call from one of a loop which the request began, and which settles real orders.
+**Cause.** A trace says which request began the work, and not which order the work has in hand.
 
-**Fix.** None. Trusting the trace was tried, and [skipped real charges](bug-j1341-loop-keeps-rehearsed-trace.md). A copied mark or request
-id works.
+**Why no rule of the node's can be right.** Take a handler that puts its order in a shared queue, answers, and then settles the queue's
+oldest order under its own context. Give it one rehearsed request. If the queue was empty, its call is for the rehearsed order, and must
+be marked. If a real order was waiting, it must not be. The instance's requests, the call's header and its time are the same in both runs.
+Only the program's own data differ, and the node cannot read meaning into those. So any rule is wrong in one of them.
 
-**Test.** `TestMarksTravelWithOrdersThatAreChargedLater`, an expected failure for those two ways.
+| Way | Fault |
+|---|---|
+| Trust the trace | Built. It [skipped real charges](bug-j1341-loop-keeps-rehearsed-trace.md). |
+| Never trust it after the answer | Built. It [charged rehearsed orders](bug-v1-mark-lost-after-answer.md), even in a shop with no buyers. |
+| Trust its first call, or a short time | Both runs above have one prompt call. |
+| Instances for the rehearsal alone | The queue is shared. It also fails at a quota of 1. |
+| Refuse the doubtful call | A program that does not try again loses the real charge. |
+| Sign `{{id}}`, and search bodies for it | A batch has both kinds, and most shops number orders themselves. |
 
-**Cost.** None.
+**What works.** The request's id, kept with the order, is proof in both directions. So is the header, if it is sent empty for a real order.
+
+**Tests.** `TestMarksTravelWithOrdersThatAreChargedLater` is an expected failure for the first half, and
+`TestRehearsalBesideBuyersThroughAQueueChargesEachRealOrderOnceAndNoOther` for the second. Both demand the right mark for a kept id.

@@ -10,5 +10,16 @@
 
 **Test.** `TestRollbackStartsNoReplicaWithAReplacedSecret`, now with clones too.
 
-**Cost, and what is left.** Such a rollback takes a replica's start time. A part of a secret, or one in HTML's entities, is still not
-hidden in logs.
+**Cost.** Such a rollback takes a replica's start time.
+
+## A part of a secret was logged
+
+**Cause.** Only whole lines of a secret were searched for, so the password from a database's address, or the head of a key, was shown.
+
+**Fix.** Any 12 bytes of a secret are hidden, and any 8 that mix letters and digits, however they are escaped. The password in a URL, and
+fields that are named as credentials, are secrets by themselves. A URL's host and the names in JSON are left, since errors and logs need them.
+
+**Tests.** `TestEveryLongPartOfASecretIsHidden` and `TestCredentialsInASecretAreHiddenAndItsHostsAreNot`.
+
+**Cost.** An index of five times a secret's size in each instance that prints. Harmless text that a secret also has is blotted out. Shorter
+parts are shown: every log has some by chance, and their blots would spell the secret out.

@@ -24,8 +24,9 @@ went through reads `applied`.
 The answer waits for the first entry to be safe, until 2 s after the call began at most. If etcd takes over 0.5 s, safe means
 synced to the node's disk and offered to three others. While etcd is well, no disk but etcd's is touched.
 
-What remains: a scale-out, a stop, or a drain that is passed to another node has no transaction on the node that took the call.
-If that node dies within one round trip to etcd, and before it answers, the change may have no entry.
+That left a hole: a scale-out, a stop, a drain or a rehearsal has no transaction on the node that took the call, which could die
+before the entry was safe. Those now [wait for their first entry](../bugs/bug-k46-change-with-no-audit-entry.md). A disk will do
+for that, so they still need no quorum.
 
 ## The bound
 

@@ -15,7 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
-func TestScaleOutThatTookEffectHasAnEntryThoughItsNodeDiesAtOnce(t *testing.T) {
+func TestScaleOutBeginsOnlyOnceItsEntryIsKept(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, oneVoter)
 	voter, lost, last := cluster.Nodes[0], cluster.Nodes[2], cluster.Nodes[3]

@@ -125,7 +125,7 @@ func checkReach(grant access.Grant, view *catalog.View, request any) error {
 		return reach.CheckPriority(int(request.GetPriority()))
 	case *apiv1.DeployRequest:
 		fn := manifestOf(request)
-		return cmp.Or(reachOf(grant, view).CheckManifest(fn), checkSharedLimits(grant, view, fn))
+		return cmp.Or(reachOf(grant, view).CheckManifest(fn), checkSharedLimits(grant, view, fn), checkMetadata(grant, view, fn))
 	}
 	return nil
 }
@@ -158,6 +158,18 @@ func checkOwnSecret(grant access.Grant, view *catalog.View, name string) error {
 	shared := slices.ContainsFunc(view.UsersOf(name), func(function string) bool { return !grant.Covers(function) })
 	if shared || !slices.Contains(reachOf(grant, view).Secrets, name) {
 		return errors.New("a token that is limited to functions may change only the secrets that are theirs alone")
+	}
+	return nil
+}
+
+// checkMetadata keeps a limited token from the credentials that a cloud gives to a node's machine.
+func checkMetadata(grant access.Grant, view *catalog.View, fn manifest.Function) error {
+	for _, entry := range fn.AllowHosts {
+		hadIt := func(before manifest.Function) bool { return slices.Contains(before.AllowHosts, entry) }
+		if outbound.OpensMetadata(entry) && !slices.ContainsFunc(keptManifests(view, grant.Functions), hadIt) {
+			return fmt.Errorf("%.256q in allow_hosts may lead to a machine's own credentials; name the hosts in full, "+
+				"or deploy this once with a token that is not limited to functions", entry)
+		}
 	}
 	return nil
 }

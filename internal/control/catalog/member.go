@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -22,6 +23,8 @@ type Member struct {
 	GatewayURL string `json:"gateway_url,omitempty"`
 	ControlURL string `json:"control_url,omitempty"`
 	Room       int    `json:"room"` // instances, of all functions together
+	// Metrics has the addresses of its metrics port, which no function may reach.
+	Metrics []netip.AddrPort `json:"metrics,omitempty"`
 	// Machine is the same for nodes that share their cores.
 	Machine string `json:"machine,omitempty"`
 	// Draining says that the node is out of service, or was when it stopped.

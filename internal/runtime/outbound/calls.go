@@ -32,13 +32,14 @@ func (r Rules) checkCall(address *url.URL) error {
 	return nil
 }
 
-func dialSocket(ctx context.Context, network, address string, limit time.Duration) (rawio.Socket, error) {
+func (s Screen) dialSocket(ctx context.Context, network, address string, limit time.Duration) (rawio.Socket, error) {
 	if callee, isCall := manifest.Callee(address); isCall {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		return ctx.Value(callerKey{}).(*calls.Caller).Dial(ctx, callee)
 	}
-	conn, err := (&net.Dialer{Timeout: limit}).DialContext(ctx, network, address)
+	host, _, _ := net.SplitHostPort(address) // which the transport has joined
+	conn, err := (&net.Dialer{Timeout: limit, Control: s.Control(host)}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ const (
 
 // A Pool keeps connections open between calls. It is safe for concurrent use.
 type Pool struct {
+	Screen Screen // set before the first call
+
 	mu     sync.Mutex
 	owners map[string]*owner
 
@@ -42,6 +44,7 @@ type Pool struct {
 // one request for the next, or tie a login to the connection.
 type owner struct {
 	name        string
+	screen      Screen
 	ports       *portLedger
 	transports  sync.Map // by their limits
 	retired     sync.Map // its keys are the replaced transports that still have calls
@@ -93,7 +96,7 @@ func (p *Pool) acquire(name string, limits abi.Limits) (t *transport, release fu
 				delete(p.owners, name)
 			}
 		}
-		o = &owner{name: name, ports: p.ports}
+		o = &owner{name: name, screen: p.Screen, ports: p.ports}
 		p.owners[name] = o
 	}
 	if t, err = o.transportFor(limits); err != nil {
@@ -287,7 +290,7 @@ func (o *owner) dial(ctx context.Context, network, address string, limit time.Du
 		return nil, fmt.Errorf("the function already has %d connections from this node; make fewer calls at once", connectionsPerOwner)
 	}
 	release := sync.OnceFunc(func() { o.connections.Add(-1) })
-	conn, err := dialSocket(ctx, network, address, limit)
+	conn, err := o.screen.dialSocket(ctx, network, address, limit)
 	if err != nil {
 		release()
 		return nil, err

@@ -19,6 +19,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -34,6 +35,7 @@ type Config struct {
 	// These are as in egress.Relay.
 	Resolver *net.Resolver
 	Permits  egress.Permits
+	Screen   outbound.Screen
 	// Calls takes servers' calls to functions. If it is nil, they fail.
 	Calls *calls.Listener
 	// NodeNumber returns a small number that no other node of the cluster has. If it is nil, that is 0.
@@ -80,6 +82,7 @@ func New(config Config) runtime.Runtime {
 		r.nodeNumber = func() int { return 0 }
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.relay.Screen = config.Screen
 	r.relay.Resolver, r.relay.Permits, r.relay.Closed = config.Resolver, config.Permits, r.ctx.Done()
 	return r
 }

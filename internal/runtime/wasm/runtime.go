@@ -41,6 +41,7 @@ type Services struct {
 	Secret    func(name string) ([]byte, error)
 	Databases *pgpool.Pools
 	Calls     *calls.Listener
+	Screen    outbound.Screen
 	Output    func(function, instance, line string) // must not block
 }
 
@@ -66,6 +67,7 @@ func New(config Config) (runtime.Runtime, error) {
 		return nil, errors.New("the number of waiting processes cannot be negative")
 	}
 	r := &wasmRuntime{log: cmp.Or(config.Log, slog.Default()), outbound: outbound.NewPool(), services: config.Services, waiting: make(chan *process)}
+	r.outbound.Screen = config.Screen
 	r.compilers = make(chan struct{}, compilers)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if !sandbox.HasLandlock() {

@@ -27,7 +27,8 @@ func (r *Relay) dialHost(ctx context.Context, target string) (conn net.Conn, err
 		}
 		var silent []netip.Addr
 		for _, address := range left {
-			conn, err = (&net.Dialer{Timeout: turn}).DialContext(ctx, "tcp", net.JoinHostPort(address.Unmap().String(), port))
+			dialer := net.Dialer{Timeout: turn, Control: r.Screen.Control(host)}
+			conn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(address.Unmap().String(), port))
 			if err == nil {
 				return conn, nil
 			}

@@ -49,6 +49,7 @@ type Relay struct {
 	Resolver *net.Resolver
 	// Permits holds connections to their fleet-wide limits. If it is nil, there are none.
 	Permits Permits
+	Screen  outbound.Screen
 	// Closed ends the waits for hosts that are out of reach.
 	Closed <-chan struct{}
 
@@ -269,6 +270,9 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
 	outside, err := s.relay.dialHost(s.ctx, target)
 	if err != nil {
+		if errors.Is(err, outbound.ErrScreened) {
+			s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))
+		}
 		g.refuse(first)
 		return
 	}

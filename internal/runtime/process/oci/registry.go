@@ -33,7 +33,7 @@ func (t tlsOnly) excuses(to *url.URL) bool {
 func (t tlsOnly) RoundTrip(request *http.Request) (*http.Response, error) {
 	to := request.URL
 	if to.Scheme == "https" || t.excuses(to) {
-		return remote.DefaultTransport.RoundTrip(request)
+		return screened.RoundTrip(request)
 	}
 	if request.Body != nil {
 		request.Body.Close()

@@ -5,6 +5,7 @@
 //	?forward=1   passes every header on
 //	?first=URL   fetches that before the call, in the first function alone
 //	?last=URL    fetches that in the last function
+//	?get=URL     only fetches that, and gives its status
 //	?copy=NAME   passes that header on, as "undefined" if it is absent
 //	?later=URL   answers without waiting for the call, and sends that URL what it got, in the first function alone
 //	?plain=1     calls without the request's context
@@ -60,6 +61,10 @@ func follow(ctx context.Context, rawQuery string, header http.Header) *link {
 			got, _ := json.Marshal(follow(context.WithoutCancel(ctx), query.Encode(), header))
 			get(context.Background(), report+"?link="+url.QueryEscape(string(got)), http.Header{})
 		}()
+		return l
+	}
+	if query.Has("get") {
+		l.Status, _, _ = get(ctx, query.Get("get"), http.Header{})
 		return l
 	}
 	if query.Has("hang") {

@@ -24,6 +24,7 @@ async function follow(rawQuery, headers, signal) {
     return link;
   }
   try {
+    if (query.has('get')) return { ...link, Status: (await get(query.get('get'), {}, signal)).status };
     if (query.has('first')) await get(query.get('first'), {}, signal);
     query.delete('first');
     const [next, ...rest] = (query.get('to') ?? '').split(',');
