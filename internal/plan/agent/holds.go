@@ -16,7 +16,7 @@ import (
 type holds struct {
 	byFunction map[string]functionHolds
 	stamp      uint64
-	heard      []plan.Hold // the last maxHeard that were Unordered
+	heard      []plan.Hold // the last maxHeard
 }
 
 const maxHeard = 256
@@ -57,7 +57,7 @@ func (h *holds) learn(now time.Duration, offered []plan.Hold) (news bool) {
 }
 
 func (h *holds) noteID(hold plan.Hold) {
-	if hold.ID == "" || !hold.Unordered {
+	if hold.ID == "" || !hold.Unordered && hold.Renewals < 0 { // the catalog has those, and may lack any other
 		return
 	}
 	if _, heard := h.withID(hold.ID); !heard {
@@ -72,7 +72,7 @@ func (h *holds) withID(id string) (plan.Hold, bool) {
 	return plan.Hold{}, false
 }
 
-// HoldWithID returns a recent request that was given without the catalog, even if it has been replaced since.
+// HoldWithID returns a recent request that the catalog may lack, even if it has been replaced since.
 func (a *Agent) HoldWithID(id string) (hold plan.Hold, heard bool) { return a.holds.withID(id) }
 
 func (f *functionHolds) add(now time.Duration, hold plan.Hold) {
