@@ -13,6 +13,7 @@ func TestAdviceForACalleeCountsTheRequestsThatItsCallerRefused(t *testing.T) {
 		shop.Quota, shop.Answered, shop.Dropped = 2, 20, 80
 		fraud.Quota, fraud.Offered, fraud.Answered, fraud.Queued, fraud.Latency = 2, 20, 20, 9, 500*ms
 	})
+	e.Moments = e.Moments[3:] // so the callee never saw the whole load
 	// An instance answers 10 a second, and 100 would come.
 	if found := Diagnose(e); !strings.Contains(found[0].Advice, "set fraud --quota 13") {
 		t.Errorf("found %+v", found)
