@@ -65,6 +65,9 @@ type node struct {
 	stop      func()     // acts as the end of Run's context does
 	stops     sync.Mutex // held while a request to stop is weighed
 
+	signalled   context.Context // Run's own, which stop does not end
+	keepsQuorum atomic.Bool     // the stop that is under way came by a command, and was not forced
+
 	certificates *gateway.Certificates // nil without TLS
 
 	controlMessages, controlBytes atomic.Uint64
@@ -73,7 +76,7 @@ type node struct {
 // Run runs a node until ctx ends or the node must stop. It opens its gateway
 // and its control port only once it has caught up with the catalog.
 func Run(ctx context.Context, config Config) error {
-	n := &node{Config: config}
+	n := &node{Config: config, signalled: ctx}
 	n.Log = cmp.Or(n.Log, slog.Default())
 	ctx, n.stop = context.WithCancel(ctx)
 	defer n.stop()

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/forktree/forktree/internal/control/catalog/aside"
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // storedFiles lists the node's stored copies, by their paths within its folder.
@@ -27,7 +28,7 @@ func (n *node) setSnapshotsAside(epoch string) {
 	for _, file := range stored {
 		err = errors.Join(err, os.Link(filepath.Join(n.Dir, file), filepath.Join(kept, filepath.Base(file))))
 	}
-	if err != nil {
+	if err := errors.Join(err, durable.SyncDirs(kept, filepath.Dir(kept), n.Dir)); err != nil {
 		n.Log.Error("could not set the replaced catalog's snapshots aside; copy them now if you may want them back", "err", err)
 		return
 	}

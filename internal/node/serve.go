@@ -103,6 +103,7 @@ func (n *node) serve(stop context.Context) error {
 		return n.catalog.Err()
 	case <-stop.Done():
 		n.shutDown(control, front, publisher, stopFencing)
+		n.keepQuorum(n.signalled)
 		return nil
 	}
 }

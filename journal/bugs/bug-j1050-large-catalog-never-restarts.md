@@ -1,6 +1,6 @@
 # J1050: three voters with sound disks cannot start again once checkpoint and log together pass 1.25 GiB
 
-Found at a219218a by a model testing the operator's tools from outside.
+Open for the memory that a start takes. Found at a219218a by a model testing the operator's tools from outside.
 
 **How it showed.** On three voters, deploy three servers three times each, with a `sample` body of 255,000 bytes, which is within
 a manifest's limit. Repeat `forktree schedule add NAME 1 --at 2030-03-01T10:00:00Z --id tour` for each until etcd's database has
@@ -23,4 +23,9 @@ since `findState` fails on any answering voter's state before it looks at that f
 wait for a state's first byte doubles each time that it was too short, up to 160 s.
 
 **Tests.** `TestAnswerBeyondItsBoundIsNotCutInSilence` and `TestStateThatTakesLongToReadIsWaitedForInTheEnd`. The case was not run
-again at its full size, and a start still takes several times the state's size in memory.
+again at its full size.
+
+**Memory.** States are now sealed in parts and decoded in place, and garbage is returned after each. At a restart of all three with
+100 MiB, a node's peak fell from 12.8 times that size to 6.0, in one run each. It still holds three states, and one for each voter that
+asks. Fetching only the best one needs a new exchange, and was not built.
+`TestRestartOfAllVotersTakesAtMostTwiceTheCatalogInMemory` is an expected failure.

@@ -9,6 +9,9 @@
 **Fix.** A node is listed as draining in one transaction with the check of its successors. It then ends no instance while no other
 node is in service, unless it is told to stop.
 
-**Tests.** `TestDrainsThatAreGivenTogetherLeaveANodeInService`.
+Whether etcd can spare a voter was also checked only ahead. Now `node drain` checks again at its end, and a node that was told to stop
+stays as a voter until etcd can spare it.
 
-**Cost.** The check that etcd can spare a voter is still made once, ahead.
+**Tests.** `TestDrainsThatAreGivenTogetherLeaveANodeInService` and `TestVoterThatEtcdComesToNeedDuringItsDrainStays`.
+
+**Cost.** Such a node serves nothing meanwhile. It exits on a signal, on `node stop --force`, or once etcd has had no quorum for 15 s.

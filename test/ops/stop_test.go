@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
@@ -76,5 +79,57 @@ func TestNodeThatRestartsWithoutEtcdKnowsOfADeletionThatItMissed(t *testing.T) {
 	clustertest.Restart(t, sleeper)
 	if status, body := fetch(t, http.DefaultClient, sleeper.GatewayURL()+"/function/echo/a"); status != http.StatusNotFound {
 		t.Errorf("the deleted function gives %d: %s", status, body)
+	}
+}
+
+func TestVoterThatEtcdComesToNeedDuringItsDrainStays(t *testing.T) {
+	t.Parallel()
+	for _, verb := range []string{"stop", "drain"} {
+		t.Run(verb, func(t *testing.T) {
+			t.Parallel()
+			cluster := startEcho(t, local.Config{Sites: []int{4}}, "s0-n0")
+			leaving, failing := cluster.Nodes[0], cluster.Nodes[1]
+			stream, err := http.Get(leaving.GatewayURL() + "/function/echo/roll-call?name=s&n=100000000") // holds the drain up
+			must(t, err)
+			defer stream.Body.Close()
+			clustertest.Eventually(t, func() error { return forktree(t, cluster, "status").Run() })
+			ended := make(chan error, 1)
+			go func() {
+				if api := client.New(cluster.APIToken(), leaving.ControlURL()); verb == "stop" {
+					ended <- api.Stop(t.Context(), leaving.Name, false)
+				} else {
+					ended <- api.Drain(t.Context(), leaving.Name, 2*time.Minute)
+				}
+			}()
+			awaitLog := func(text string) {
+				t.Helper()
+				clustertest.Eventually(t, func() error {
+					if !strings.Contains(leaving.LogTail(200), text) {
+						return errors.New("the node has not logged " + text)
+					}
+					return nil
+				})
+			}
+			awaitLog("msg=draining")
+			must(t, failing.Kill())
+			stream.Body.Close()
+			if verb == "drain" {
+				mustContain(t, fmt.Sprint(<-ended), "do not stop it", failing.Name)
+				return
+			}
+			must(t, <-ended)
+			awaitLog("staying as a voter")
+			clustertest.Eventually(t, func() error {
+				_, err := cluster.Nodes[3].Client().Begin(t.Context(), &apiv1.BeginRequest{})
+				return err
+			})
+			clustertest.Restart(t, failing)
+			clustertest.Eventually(t, func() error {
+				if leaving.Running() {
+					return errors.New("the node still runs")
+				}
+				return nil
+			})
+		})
 	}
 }

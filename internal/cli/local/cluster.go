@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // A Cluster is a local cluster, made by Up or found by Open.
@@ -131,5 +132,5 @@ func (c *Cluster) each(do func(*Node) error) error {
 // SetJoinToken changes the token that nodes are started with. All must be down.
 func (c *Cluster) SetJoinToken(token string) error {
 	c.joinToken = token
-	return os.WriteFile(c.path(tokenFile), []byte(token), 0o600)
+	return durable.WriteFile(c.path(tokenFile), []byte(token))
 }

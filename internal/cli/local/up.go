@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/peer/linkmodel"
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 const readyPatience = 2 * time.Minute
@@ -89,7 +91,7 @@ func (c *Cluster) create(config Config) (err error) {
 	for _, spec := range c.state.Nodes {
 		c.Nodes = append(c.Nodes, &Node{NodeSpec: spec, cluster: c})
 	}
-	if err := os.WriteFile(c.path(tokenFile), []byte(c.joinToken), 0o600); err != nil {
+	if err := durable.WriteFile(c.path(tokenFile), []byte(c.joinToken)); err != nil {
 		return err
 	}
 	if config.Links != nil {
@@ -97,7 +99,11 @@ func (c *Cluster) create(config Config) (err error) {
 			return fmt.Errorf("model the links: %w", err)
 		}
 	}
-	return writeJSON(c.path(stateFile), c.state)
+	text, err := json.MarshalIndent(c.state, "", "  ")
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.WriteFile(c.path(stateFile), text), durable.SyncDirs(c.home))
 }
 
 func (c *Cluster) createLinkModel(spec linkmodel.Spec) error {

@@ -16,7 +16,6 @@ import (
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/audit"
 	"github.com/forktree/forktree/internal/control/catalog"
-	"github.com/forktree/forktree/internal/control/catalog/voter"
 	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/control/rehearsal"
 	"github.com/forktree/forktree/internal/memory/depot"
@@ -24,6 +23,7 @@ import (
 	"github.com/forktree/forktree/internal/peer/wallclock"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/output"
+	"github.com/forktree/forktree/internal/sys/durable"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/history"
 )
@@ -95,7 +95,7 @@ func NewServer(config Config) *Server {
 	s.guard.named, s.guard.refused = s.keyring, s.recordStrangers()
 	s.audit = audit.NewLog(audit.Config{
 		Store: config.Catalog.AppendAudit, Share: s.shareEntries,
-		Save: func(text []byte) error { return voter.WriteSynced(config.AuditFile, text) },
+		Save: func(text []byte) error { return durable.WriteFile(config.AuditFile, text) },
 		Load: func() ([]byte, error) { return os.ReadFile(config.AuditFile) },
 	})
 	return s

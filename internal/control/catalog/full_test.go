@@ -3,10 +3,13 @@ package catalog
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"net/url"
+	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,6 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // etcd applies the write that fills its database, and answers it as it answers those that it refuses.
@@ -80,5 +85,30 @@ func TestNodeJoinsACatalogOfAnySizeThatEtcdTook(t *testing.T) {
 	}
 	if known := len(c.join("b").View().Secrets); known != secrets {
 		t.Errorf("it knows %d secrets of %d", known, secrets)
+	}
+}
+
+var restartMiB = flag.Int("restart-mib", 24, "the size of the catalog whose restart is measured")
+
+// peakMemory is the most that the node has held, without its etcd.
+func (p *process) peakMemory() (bytes int) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid))
+	must(p.t, err)
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	_, err = fmt.Sscan(line, &bytes)
+	must(p.t, err)
+	return bytes << 10
+}
+
+func TestRestartOfAllVotersTakesAtMostTwiceTheCatalogInMemory(t *testing.T) {
+	t.Parallel()
+	c, bug := newCluster(t, 3, 0).start(), testenv.KnownBug(t, "J1050")
+	a, idle := c.join("a"), c.voters[0].peakMemory()
+	for i := range *restartMiB {
+		must(t, a.putRaw(t, fmt.Sprint(root, "ballast/", i), strings.Repeat("x", 1<<20))) // which no node watches
+	}
+	c.killAll()
+	if times := float64(c.start().voters[0].peakMemory()-idle) / float64(*restartMiB<<20); times > 2 {
+		bug.Errorf("a node took %.1f times the catalog's size", times)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/forktree/forktree/internal/control/catalog/voter"
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // rewritePause is the wait before a file that could not be written is tried again.
@@ -60,7 +60,7 @@ func (c *Catalog) keepRemembering(path string, before remembered, replaced func(
 		}
 		var again <-chan time.Time
 		if r.Sum = r.sum(); r.Sum != written {
-			if err := voter.WriteSynced(path, []byte(encode(r))); err != nil {
+			if err := durable.WriteFile(path, []byte(encode(r))); err != nil {
 				c.log.Debug("the disk's note of the catalog is out of date", "err", err)
 				again = time.After(rewritePause)
 			} else {

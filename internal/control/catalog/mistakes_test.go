@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 var mistakeSeeds = flag.Uint64("mistakes", 2, "how many sequences of operators' mistakes each test draws")
@@ -22,15 +26,18 @@ type operator struct {
 	random    *rand.Rand
 	confirmed []string            // secrets' names
 	copies    map[*process][]disk // from each time that all had stopped
+	disksFill bool
 }
 
 // drawMistakes runs a sequence for each seed. Every other cluster begins with one voter.
-func drawMistakes(t *testing.T, run func(*operator)) {
-	t.Parallel()
+func drawMistakes(t *testing.T, disksFill bool, run func(*operator)) {
 	for seed := range *mistakeSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			o := &operator{cluster: newCluster(t, 3, 0), random: rand.New(rand.NewPCG(seed, 1)), copies: map[*process][]disk{}}
+			if o.disksFill = disksFill; disksFill {
+				o.mountSmallDisks()
+			}
 			if founder := o.anyVoter(); seed%2 == 1 {
 				founder.startAlone()
 				must(t, o.write(forever))
@@ -41,6 +48,28 @@ func drawMistakes(t *testing.T, run func(*operator)) {
 			run(o)
 		})
 	}
+}
+
+func (o *operator) mountSmallDisks() {
+	for _, p := range o.voters {
+		disk := o.t.TempDir()
+		must(o.t, syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=128m"))
+		o.t.Cleanup(func() { syscall.Unmount(disk, syscall.MNT_DETACH) })
+		p.config.Dir = filepath.Join(disk, p.config.Name)
+	}
+}
+
+// fill leaves a voter's disk with no room, or with enough for only a part of its start.
+func (o *operator) fill(p *process) (makeRoom func()) {
+	filler, err := os.Create(filepath.Join(filepath.Dir(p.config.Dir), "filler"))
+	must(o.t, err)
+	defer filler.Close()
+	var disk syscall.Statfs_t
+	must(o.t, syscall.Fstatfs(int(filler.Fd()), &disk))
+	room := []int64{0, 8 << 10, 1 << 20, 9 << 20}[o.random.IntN(4)]
+	o.t.Log("full but for", room, "bytes:", p.config.Name)
+	must(o.t, syscall.Fallocate(int(filler.Fd()), 0, 0, int64(disk.Bavail)*disk.Frsize-room))
+	return func() { must(o.t, os.Remove(filler.Name())) }
 }
 
 func (o *operator) anyVoter() *process { return o.voters[o.random.IntN(len(o.voters))] }
@@ -137,52 +166,81 @@ func (o *operator) folderWith(write string) (found disk) {
 }
 
 func TestNoMistakeWithOneDiskLosesAConfirmedWrite(t *testing.T) {
-	drawMistakes(t, func(o *operator) {
-		for range 5 {
-			o.stopAndCopy()
-			o.spoil(o.anyVoter())
-			o.start()
-			if lost := o.lacking(o.confirmed); len(lost) > 0 {
-				o.t.Fatalf("%d of %d confirmed writes are lost", len(lost), len(o.confirmed))
-			}
-			must(o.t, o.write(forever))
-		}
-	})
+	t.Parallel()
+	drawMistakes(t, false, (*operator).spoilOneDiskAtATime)
 }
 
 func TestWhatAnyDiskHeldCanBeGotBackWhateverTheMistakesAndFlags(t *testing.T) {
-	drawMistakes(t, func(o *operator) {
-		var held []string
-		for range 4 {
-			o.stopAndCopy()
-			o.makeAnyMistakes()
-			held = slices.DeleteFunc(slices.Clone(o.confirmed), func(write string) bool { return o.folderWith(write) == nil })
+	t.Parallel()
+	drawMistakes(t, false, (*operator).spoilAllAndGoBack)
+}
+
+func TestFullDisksMakeNoMistakeWorse(t *testing.T) {
+	if t.Parallel(); testenv.Isolated(t) {
+		drawMistakes(t, true, (*operator).spoilOneDiskAtATime)
+		drawMistakes(t, true, (*operator).spoilAllAndGoBack)
+	}
+}
+
+func (o *operator) spoilOneDiskAtATime() {
+	for range 5 {
+		o.stopAndCopy()
+		bad := o.anyVoter()
+		if !o.disksFill || o.random.IntN(3) > 0 {
+			o.spoil(bad)
+		}
+		if o.disksFill {
+			makeRoom := o.fill(bad)
 			for _, p := range o.voters {
 				p.start()
 			}
-			o.t.Log("the write:", o.write(6*time.Second)) // the voters may well refuse to start
-			o.killAll()
-			if slices.ContainsFunc(held, func(write string) bool { return o.folderWith(write) == nil }) {
-				o.t.Fatal("a start has deleted the last copy of a confirmed write")
-			}
+			must(o.t, o.write(forever))
+			makeRoom()
 		}
-		folders := map[string]disk{}
-		for _, write := range held {
-			folders[write] = o.folderWith(write)
+		o.start()
+		if lost := o.lacking(o.confirmed); len(lost) > 0 {
+			o.t.Fatalf("%d of %d confirmed writes are lost", len(lost), len(o.confirmed))
 		}
-		for len(held) > 0 {
-			wanted := held[0]
-			for _, p := range o.voters {
-				p.restoreDisk(folders[wanted].movedTo(o.voters[0], p))
-				p.config.Recover, p.config.AcceptLoss = true, ""
-			}
-			o.start()
-			if held = o.lacking(held); slices.Contains(held, wanted) {
-				o.t.Fatal("the folder that holds a write did not bring it back")
-			}
-			o.killAll()
+		must(o.t, o.write(forever))
+	}
+}
+
+func (o *operator) spoilAllAndGoBack() {
+	var held []string
+	for range 4 {
+		o.stopAndCopy()
+		o.makeAnyMistakes()
+		held = slices.DeleteFunc(slices.Clone(o.confirmed), func(write string) bool { return o.folderWith(write) == nil })
+		makeRoom := func() {}
+		if o.disksFill {
+			makeRoom = o.fill(o.anyVoter())
 		}
-	})
+		for _, p := range o.voters {
+			p.start()
+		}
+		o.t.Log("the write:", o.write(6*time.Second)) // the voters may well refuse to start
+		o.killAll()
+		makeRoom()
+		if slices.ContainsFunc(held, func(write string) bool { return o.folderWith(write) == nil }) {
+			o.t.Fatal("a start has deleted the last copy of a confirmed write")
+		}
+	}
+	folders := map[string]disk{}
+	for _, write := range held {
+		folders[write] = o.folderWith(write)
+	}
+	for len(held) > 0 {
+		wanted := held[0]
+		for _, p := range o.voters {
+			p.restoreDisk(folders[wanted].movedTo(o.voters[0], p))
+			p.config.Recover, p.config.AcceptLoss = true, ""
+		}
+		o.start()
+		if held = o.lacking(held); slices.Contains(held, wanted) {
+			o.t.Fatal("the folder that holds a write did not bring it back")
+		}
+		o.killAll()
+	}
 }
 
 // makeAnyMistakes spoils any number of disks, or restores a backup, and draws each voter's flags.

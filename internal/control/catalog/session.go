@@ -122,10 +122,15 @@ func (c *currentSession) furthest() voter.Seen {
 func (c *Catalog) stayConnected() {
 	var lastLog, objected time.Time
 	lacking := map[int]bool{} // the servers that have shown a loss since a session last worked
-	for turn, failures := 0, 0; c.Err() == nil; turn++ {
+	for turn, failures, slowDials := 0, 0, 0; c.Err() == nil; turn++ {
 		servers := c.endpoints.count()
 		began := time.Now()
-		err := c.runSession(turn, min(maxPatience, minPatience<<min(failures/servers, 8)))
+		doubled := func(times int) time.Duration { return min(maxPatience, minPatience<<min(times, 8)) }
+		err := c.runSession(turn, doubled(failures/servers), doubled(max(failures/servers, slowDials)))
+		// A path that is slow to open is often this node's own, and so the same to every server.
+		if slowDials++; !errors.Is(err, errSlowDial) {
+			slowDials = 0
+		}
 		c.current.set(nil, err)
 		c.following.Store(false)
 		lacks := errors.Is(err, ErrRolledBack) || errors.Is(err, voter.ErrRolledBack)
@@ -170,18 +175,22 @@ func (c *Catalog) stayConnected() {
 // errWorked marks the end of a session that had a quorum behind it at first.
 var errWorked = errors.New("lost the connection")
 
+var errSlowDial = errors.New("no connection came about in time")
+
 // runSession returns why the session ended.
-func (c *Catalog) runSession(turn int, patience time.Duration) error {
+func (c *Catalog) runSession(turn int, patience, dialPatience time.Duration) error {
 	s := &session{began: time.Now()}
 	s.waitFor.Store(int64(patience))
 	s.lifetime, s.end = context.WithCancelCause(clientv3.WithRequireLeader(c.lifetime))
 	defer s.end(nil)
 	endTerm := s.beginTerm()
 	seen := c.current.furthest()
-	ctx, cancel := context.WithTimeout(s.lifetime, patience)
+	ctx, cancel := context.WithTimeout(s.lifetime, dialPatience)
 	defer cancel()
 	conn, err := c.endpoints.dial(ctx, turn, seen)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", errSlowDial, err)
+	} else if err != nil {
 		return err
 	}
 	defer conn.Close()

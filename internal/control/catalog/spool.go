@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/control/catalog/voter"
+	"github.com/forktree/forktree/internal/sys/durable"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -60,7 +60,7 @@ func (s *spool) change(edit func([]spooled) []spooled) error {
 	defer s.mu.Unlock()
 	s.waiting = edit(s.waiting)
 	poll.Nudge(s.added)
-	return voter.WriteSynced(s.path, []byte(encode(s.waiting)))
+	return durable.WriteFile(s.path, []byte(encode(s.waiting)))
 }
 
 func (s *spool) add(next spooled) error {

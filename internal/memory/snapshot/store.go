@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // The steps of storing a copy, in order. Each is reported when it is done, so
@@ -65,7 +67,7 @@ func OpenStore(dir string, atStep func(label string), keys ...Key) (*Store, erro
 		}
 	}
 	// A copy renamed just before a crash may not have reached the disk yet.
-	if err := errors.Join(err, syncDir(dir)); err != nil {
+	if err := errors.Join(err, durable.SyncDirs(dir)); err != nil {
 		return nil, err
 	}
 	return &Store{dir: dir, keys: keys, atStep: atStep}, nil
@@ -77,8 +79,8 @@ func makeDir(dir string) error {
 		return fmt.Errorf("making the folder for snapshots: %w", err)
 	}
 	parent := filepath.Dir(dir)
-	_ = syncDir(filepath.Dir(parent)) // if the node may not read it, the node did not make it
-	return syncDir(parent)
+	_ = durable.SyncDirs(filepath.Dir(parent)) // if the node may not read it, the node did not make it
+	return durable.SyncDirs(parent)
 }
 
 // Path returns the name of a snapshot's stored copy.
@@ -353,7 +355,7 @@ func (w *Writer) Commit() error {
 		{StepWritten, func() error { _, err := w.file.WriteAt(w.head, 0); return err }},
 		{StepSynced, w.file.Sync},
 		{StepRenamed, func() error { return os.Rename(w.file.Name(), s.Path(w.manifest.ID())) }},
-		{StepDirSynced, func() error { return syncDir(s.dir) }},
+		{StepDirSynced, func() error { return durable.SyncDirs(s.dir) }},
 	}
 	for _, step := range steps {
 		if err := step.do(); err != nil {
@@ -379,12 +381,3 @@ func (w *Writer) explain(err error) error {
 }
 
 func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
-}

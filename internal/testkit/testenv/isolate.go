@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -24,6 +25,11 @@ func Isolated(t *testing.T) bool {
 	}
 	Tool(t, "ip")
 	cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", "-test.timeout="+flag.Lookup("test.timeout").Value.String())
+	flag.Visit(func(given *flag.Flag) {
+		if !strings.HasPrefix(given.Name, "test.") {
+			cmd.Args = append(cmd.Args, "-"+given.Name+"="+given.Value.String())
+		}
+	})
 	cmd.Env = append(os.Environ(), isolatedVariable+"="+t.Name())
 	// Unshareflags also makes every mount private.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS | syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -58,8 +60,9 @@ func (v *Voter) serveRecovery(conn net.Conn) {
 		}
 	case askDisk:
 		if s, err := v.readDisk(); err == nil {
-			patient.Write(s.seal())
+			patient.send(s)
 		}
+		debug.FreeOSMemory() // see fetch
 	}
 }
 
@@ -134,6 +137,7 @@ func (v *Voter) fetch(name string, question byte) (s *state, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("get the state of voter %s: %w", name, err)
 	}
+	debug.FreeOSMemory() // the collector would let as much garbage pile up as all the states in hand
 	s.holder = name
 	return s, s.readHistory()
 }
@@ -155,4 +159,13 @@ func (c patientConn) Write(p []byte) (written int, err error) {
 		}
 	}
 	return written, nil
+}
+
+// send leaves it to the other side to notice a failure.
+func (c patientConn) send(s *state) {
+	buffered := bufio.NewWriterSize(c, 64<<10) // which keeps its first error
+	for _, part := range s.seal() {
+		buffered.Write(part)
+	}
+	buffered.Flush()
 }

@@ -26,7 +26,7 @@ func asking(t *testing.T, reading time.Duration) *Voter {
 		defer conn.Close()
 		conn.Read(make([]byte, 1))
 		time.Sleep(reading)
-		conn.Write((&state{}).seal())
+		patientConn{conn}.send(&state{})
 	})
 	return &Voter{lifetime: t.Context(), config: Config{Transport: open("v"), Voters: map[string]string{"other": other.Addr()}}}
 }

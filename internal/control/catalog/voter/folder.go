@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/forktree/forktree/internal/control/catalog/aside"
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // A voter's folder holds:
@@ -195,7 +196,7 @@ func (f *folder) install(s *state, id uint64) error {
 	if err := os.Rename(incoming, f.data(old+1)); err != nil {
 		return err
 	}
-	if err := errors.Join(f.dir.Sync(), syncDir(filepath.Dir(f.path))); err != nil {
+	if err := durable.SyncDirs(f.path, filepath.Dir(f.path), filepath.Dir(filepath.Dir(f.path))); err != nil {
 		return err
 	}
 	if err := f.clearBut(f.data(old + 1)); err != nil {
@@ -212,7 +213,7 @@ func (f *folder) markToKeep(epoch string) (name string, err error) {
 		return "", err
 	}
 	name = aside.Name(epoch)
-	if err := WriteSynced(mark, []byte(name)); err != nil {
+	if err := durable.WriteFile(mark, []byte(name)); err != nil {
 		return "", err
 	}
 	return name, nil
@@ -250,36 +251,11 @@ func (f *folder) discard(data string) error {
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(syncDir(kept), syncDir(filepath.Dir(kept)), syncDir(filepath.Dir(f.path)), os.Remove(filepath.Join(moved, keepFile)))
+	return errors.Join(durable.SyncDirs(kept, filepath.Dir(kept), filepath.Dir(f.path)), os.Remove(filepath.Join(moved, keepFile)))
 }
 
 func writeCheckpoint(data string, s *state) error {
 	base := *s
 	base.Entries, base.Confirmed, base.Damage = nil, 0, ""
-	return WriteSynced(filepath.Join(data, checkpointFile), base.seal())
-}
-
-// WriteSynced replaces a file, all or nothing.
-func WriteSynced(path string, content []byte) error {
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(path))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.WriteFile(filepath.Join(data, checkpointFile), base.seal()...)
 }

@@ -139,7 +139,7 @@ func (m *member) serveCommitted() error {
 		go func() {
 			defer conn.Close() // with no answer, the asker tries again
 			if s, err := m.committed(); err == nil {
-				patientConn{conn}.Write(s.seal())
+				patientConn{conn}.send(s)
 			}
 		}()
 	}
@@ -166,11 +166,19 @@ func (m *member) committed() (*state, error) {
 func (m *member) capture() (*state, error) {
 	m.scratchMu.Lock()
 	defer m.scratchMu.Unlock()
-	s, err := capture(m.server.Backend(), m.Data, m.Cluster, m.Voters)
-	if err != nil {
-		return nil, err
+	for {
+		applied, db := m.server.AppliedIndex(), m.server.Backend()
+		s, err := capture(db, m.Data, m.Cluster, m.Voters)
+		switch {
+		case m.server.Backend() != db: // etcd may have stamped the old database with the position of its leader's
+		case err != nil:
+			return nil, err
+		case s.DBIndex < applied || s.DBIndex > m.server.CommittedIndex():
+			return nil, fmt.Errorf("the database in %s is damaged, so check this disk: it claims to end with entry %d", m.Data, s.DBIndex)
+		default:
+			return s, m.scrub() // after the copy, which a fresh hash is about to vouch for
+		}
 	}
-	return s, m.scrub() // after the copy, which a fresh hash is about to vouch for
 }
 
 func (m *member) keepCheckpoint() error {

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // segmentsKept is how many of the log's segments stay in any case, as in etcd.
@@ -27,7 +29,7 @@ func purgeLog(data string, checkpoint uint64) error {
 		if segment, err = fileutil.TryLockFile(filepath.Join(dir, names[0]), os.O_WRONLY, 0o600); errors.Is(err, fileutil.ErrLocked) {
 			return nil // etcd holds those since its own last snapshot
 		} else if err == nil {
-			err = errors.Join(os.Remove(segment.Name()), segment.Close(), syncDir(dir))
+			err = errors.Join(os.Remove(segment.Name()), segment.Close(), durable.SyncDirs(dir))
 		}
 	}
 	return err

@@ -19,6 +19,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // A leader sends its whole database to a member that is far behind, and the
@@ -73,7 +75,7 @@ func (m *member) keepReceived(body []byte) error {
 	if err != nil {
 		return err
 	}
-	return WriteSynced(receivedPath(m.Data, message.GetSnapshot().GetMetadata().GetIndex()), s.seal())
+	return durable.WriteFile(receivedPath(m.Data, message.GetSnapshot().GetMetadata().GetIndex()), s.seal()...)
 }
 
 func receivedPath(data string, index uint64) string {

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"sync"
@@ -18,7 +20,8 @@ import (
 // etcd's database has no checksums, but it never changes a record: each write adds
 // one under a new revision. So the member checks each new record against its writer's
 // checksum, notes one of its own over the whole record, and compares from then on.
-// If one differs or is gone, the member ends, and recovers as after any crash.
+// If one differs, or is gone although etcd's index in memory has it,
+// the member ends, and recovers as after any crash.
 
 const (
 	// A member rests between scrubs for one interval, and one more for each step of its database's size.
@@ -30,8 +33,7 @@ const (
 // checksums describes the records that the last scrub found.
 type checksums struct {
 	of     map[mvcc.BucketKey]noted
-	sound  map[stamp]bool            // the same, for a record that has left the database and lost its key
-	live   map[string]mvcc.BucketKey // by key, the newest record unless that is a deletion
+	sound  map[stamp]bool // the same, for a record that has left the database and lost its key
 	newest mvcc.Revision
 	round  uint32
 }
@@ -47,11 +49,10 @@ type stamp struct {
 }
 
 // compare checks the records that each lists, notes the new ones and forgets those
-// that were compacted. current returns the store's revision, and compacted the one up to which it may have been.
-func (c *checksums) compare(each func(visit func(key, value []byte) error) error, current, compacted func() int64) error {
+// that were compacted. current returns the store's revision. indexed has revisions by key, and keeps those that are not found.
+func (c *checksums) compare(each func(visit func(key, value []byte) error) error, current func() int64, indexed map[string]int64) error {
 	if c.of == nil {
 		c.of, c.sound = map[mvcc.BucketKey]noted{}, map[stamp]bool{}
-		c.live = map[string]mvcc.BucketKey{}
 	}
 	c.round++
 	before := c.newest
@@ -67,9 +68,9 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 				return err
 			}
 			old.key, c.sound[stamp{at.Main, crc}] = string(record.Key), true
-			if c.live[old.key] = at; mvcc.IsTombstone(key) {
-				delete(c.live, old.key)
-			}
+		}
+		if indexed[old.key] == at.Main {
+			delete(indexed, old.key)
 		}
 		c.of[at] = noted{crc, c.round, old.key}
 		if at.GreaterThan(c.newest) {
@@ -85,13 +86,6 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 	}
 	for at, sum := range c.of {
 		if sum.round != c.round {
-			// Compaction spares a key's newest record, unless it has also taken a deletion that no scrub saw.
-			if c.live[sum.key] == at {
-				if compacted() <= before.Main {
-					return fmt.Errorf("record %q has vanished", sum.key)
-				}
-				delete(c.live, sum.key)
-			}
 			delete(c.of, at)
 			delete(c.sound, stamp{at.Main, sum.crc})
 		}
@@ -127,16 +121,42 @@ func (m *member) scrub() error {
 	if db := m.server.Backend(); db != s.db { // a leader's, which may be compacted differently
 		s.db, s.sums = db, checksums{}
 	}
-	each := func(visit func(key, value []byte) error) error {
-		tx := s.db.ReadTx() // a concurrent one may show the last writes from memory, long after they are in the file
-		tx.RLock()
-		defer tx.RUnlock()
-		return tx.UnsafeForEach(schema.Key, visit)
-	}
-	if err := s.sums.compare(each, m.server.KV().Rev, m.server.KV().FirstRev); err != nil {
+	// What was found of a database that has been replaced meanwhile means nothing.
+	if err := m.findDamage(s.db, &s.sums); err != nil && m.server.Backend() == s.db {
 		s.damage = fmt.Errorf("the database in %s is damaged, so check this disk: %w", m.Data, err)
 	}
 	return s.damage
+}
+
+func (m *member) findDamage(db backend.Backend, sums *checksums) error {
+	store := m.server.KV()
+	index, err := store.Range(context.Background(), []byte{0}, []byte{}, mvcc.RangeOptions{FastKeysOnly: true})
+	if err != nil {
+		return err
+	}
+	indexed := map[string]int64{}
+	for _, record := range index.KVs {
+		indexed[string(record.Key)] = record.ModRevision
+	}
+	var compacted int64
+	each := func(visit func(key, value []byte) error) (err error) {
+		tx := db.ReadTx() // a concurrent one may show the last writes from memory, long after they are in the file
+		defer catch(&err) // it may have been closed
+		tx.RLock()
+		defer tx.RUnlock()
+		compacted, err = checkBookkeeping(tx, m.Voters)
+		return errors.Join(err, tx.UnsafeForEach(schema.Key, visit))
+	}
+	if err := sums.compare(each, store.Rev, indexed); err != nil {
+		return err
+	}
+	if compacted > max(0, store.FirstRev()) {
+		return fmt.Errorf("it claims to be compacted up to revision %d", compacted)
+	}
+	if len(indexed) > 0 && store.FirstRev() <= index.Rev { // a later compaction may have taken them
+		return fmt.Errorf("%d records have vanished", len(indexed))
+	}
+	return nil
 }
 
 // keepScrubbing returns only on failure.

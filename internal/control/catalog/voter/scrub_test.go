@@ -1,19 +1,17 @@
 package voter
 
 import (
-	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"google.golang.org/protobuf/proto"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 func TestScrubTakesNoHonestChangeForRot(t *testing.T) {
@@ -44,23 +42,46 @@ func TestScrubTakesNoHonestChangeForRot(t *testing.T) {
 	}
 }
 
-func TestScrubNoticesARecordThatVanishes(t *testing.T) {
+func TestScrubNoticesDamageThatNoChecksumCovers(t *testing.T) {
 	t.Parallel()
-	var sums checksums
-	stored := map[int64]string{2: "kept", 3: "rewritten", 4: "rewritten"}
-	each := func(visit func(key, value []byte) error) error {
-		for _, revision := range slices.Sorted(maps.Keys(stored)) {
-			record, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(stored[revision]), ModRevision: revision})
-			must(t, errors.Join(err, visit(mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()), record)))
-		}
-		return nil
+	revision := func(main, sub int64) []byte {
+		return mvcc.RevToBytes(mvcc.Revision{Main: main, Sub: sub}, mvcc.NewRevBytes())
 	}
-	newest := func() int64 { return 4 }
-	must(t, sums.compare(each, newest, newest))
-	delete(stored, 3) // as compaction does
-	must(t, sums.compare(each, newest, newest))
-	delete(stored, 2)
-	if sums.compare(each, newest, newest) == nil {
-		t.Fatal("the scrub took the loss of a key's only record for compaction")
+	for name, damage := range map[string]func(backend.BatchTx){
+		"nothing":                func(backend.BatchTx) {},
+		"a record that was seen": func(tx backend.BatchTx) { tx.UnsafeDelete(schema.Key, revision(2, 0)) },
+		"a record that is new":   func(tx backend.BatchTx) { tx.UnsafeDelete(schema.Key, revision(4, 0)) },
+		"the compaction":         func(tx backend.BatchTx) { mvcc.UnsafeSetFinishedCompact(tx, 1<<20) },
+		"a member": func(tx backend.BatchTx) {
+			tx.UnsafePut(schema.Members, []byte("1"), []byte(`{"id":1,"peerURLs":["unix://x"]}`))
+		},
+		"the voters": func(tx backend.BatchTx) {
+			tx.UnsafePut(schema.Meta, schema.MetaConfStateName, []byte(`{"voters":[3]}`))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := member{childConfig: childConfig{ID: 1, Voters: 1, Data: t.TempDir(), Quota: 4 << 20}}
+			born, err := genesis(t.TempDir(), 1)
+			must(t, err)
+			must(t, writeMember(m.Data, born, 1))
+			etcd, err := embed.StartEtcd(etcdConfig(m.childConfig))
+			must(t, err)
+			defer etcd.Close()
+			m.server = etcd.Server
+			<-m.server.ReadyNotify()
+			for _, key := range []string{"kept", "rewritten", "rewritten"} {
+				must(t, m.scrub())
+				_, err := m.server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte(key)})
+				must(t, err)
+			}
+			db := m.server.Backend()
+			db.BatchTx().LockOutsideApply()
+			damage(db.BatchTx())
+			db.BatchTx().Unlock()
+			if _, err := m.capture(); (err == nil) != (name == "nothing") {
+				t.Errorf("the checkpoint ended with %v", err)
+			}
+		})
 	}
 }

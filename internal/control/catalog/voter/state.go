@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -21,10 +23,10 @@ type state struct {
 	Voters  int
 	Term    uint64 // the latest that its holder knew of
 
-	DB      []byte
-	DBIndex uint64 // of the last entry applied to DB
-	DBTerm  uint64 // of that entry
-	Entries []entry
+	DB      bulk    `cbor:",omitempty"`
+	DBIndex uint64  // of the last entry applied to DB
+	DBTerm  uint64  // of that entry
+	Entries []entry `cbor:",omitempty"`
 	// Confirmed is how many of the entries their holder knew to be committed.
 	Confirmed int
 
@@ -41,7 +43,7 @@ type state struct {
 type entry struct {
 	_    struct{} `cbor:",toarray"`
 	Term uint64
-	Data []byte
+	Data bulk
 }
 
 func (s *state) empty() bool { return len(s.DB) == 0 }
@@ -63,18 +65,53 @@ func compareLogs(a, b *state) int {
 	return cmp.Or(cmp.Compare(a.lastTerm(), b.lastTerm()), cmp.Compare(a.lastIndex(), b.lastIndex()))
 }
 
-// seal encodes a state for the disk or the network, followed by its hash.
-func (s *state) seal() []byte {
-	body, err := cbor.Marshal(s)
+// bulk is decoded in place, since a state can take over a gigabyte.
+type bulk []byte
+
+// The first byte of a CBOR item is its kind, plus how many bytes of a number follow.
+const (
+	cborNumber, cborBytes, cborText, cborArray = 0x00, 0x40, 0x60, 0x80
+	cborLengthOf1, cborLengthOf8               = 24, 27
+)
+
+func cborHead[N int | uint64](kind byte, number N) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kind + cborLengthOf8}, uint64(number))
+}
+
+func (b *bulk) UnmarshalCBOR(item []byte) error {
+	if size := item[0] - cborBytes; size >= cborLengthOf1 && size <= cborLengthOf8 {
+		*b = slices.Clip(item[1+1<<(size-cborLengthOf1):])
+		return nil
+	}
+	return cbor.Unmarshal(item, (*[]byte)(b))
+}
+
+// seal encodes a state for the disk or the network, followed by its hash. The library would
+// copy the database and the log three times, so those two fields are added here, as parts.
+func (s *state) seal() [][]byte {
+	rest := *s
+	rest.DB, rest.Entries = nil, nil
+	head, err := cbor.Marshal(&rest)
 	if err != nil {
 		panic(err) // plain data
 	}
-	return withHash(body)
+	head[0] += 2 // the count of fields
+	field := func(name string, kind byte, length int) []byte {
+		return slices.Concat(cborHead(cborText, len(name)), []byte(name), cborHead(kind, length))
+	}
+	parts := [][]byte{head, field("DB", cborBytes, len(s.DB)), s.DB, field("Entries", cborArray, len(s.Entries))}
+	for _, e := range s.Entries {
+		parts = append(parts, slices.Concat(cborHead(cborArray, 2), cborHead(cborNumber, e.Term), cborHead(cborBytes, len(e.Data))), e.Data)
+	}
+	return withHash(parts...)
 }
 
-func withHash(body []byte) []byte {
-	sum := sha256.Sum256(body)
-	return append(body, sum[:]...)
+func withHash(body ...[]byte) [][]byte {
+	sum := sha256.New()
+	for _, part := range body {
+		sum.Write(part)
+	}
+	return append(body, sum.Sum(nil))
 }
 
 func unseal(sealed []byte) (*state, error) {

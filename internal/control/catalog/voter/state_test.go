@@ -1,16 +1,22 @@
 package voter
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // The tests with whole processes are in the catalog package.
@@ -150,7 +156,7 @@ func TestEntriesBeforeALeadersDatabaseStayDead(t *testing.T) {
 		}
 		if test.received {
 			copied := with(logOf(), func(s *state) { s.DBIndex, s.DBTerm = 3, test.term })
-			must(t, WriteSynced(receivedPath(f.current(), 3), copied.seal()))
+			must(t, durable.WriteFile(receivedPath(f.current(), 3), copied.seal()...))
 		}
 		if got := f.read(); got.lastIndex() != test.wantLast || (got.Damage != "") != test.wantDamage {
 			t.Errorf("%s: read %+v", name, got)
@@ -159,11 +165,11 @@ func TestEntriesBeforeALeadersDatabaseStayDead(t *testing.T) {
 }
 
 func FuzzUnseal(f *testing.F) {
-	sealed := logOf(2, 3).seal()
+	sealed := slices.Concat(logOf(2, 3).seal()...)
 	f.Add(sealed[:len(sealed)-32])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		unseal(body)
-		if s, err := unseal(withHash(body)); err == nil {
+		if s, err := unseal(slices.Concat(withHash(body)...)); err == nil {
 			choose([]*state{s, logOf(2), {}}, 3, false)
 		}
 	})
@@ -189,4 +195,26 @@ func FuzzDamagedLog(f *testing.F) {
 			t.Fatalf("read %+v", got)
 		}
 	})
+}
+
+// Earlier releases encode and decode with the library alone.
+func TestSealedStateIsPlainCBOR(t *testing.T) {
+	type plain struct {
+		Term    uint64
+		DB      []byte
+		Entries [][2]any
+	}
+	for _, size := range []int{1, 23, 24, 256, 1 << 16} {
+		data := bytes.Repeat([]byte{7}, size)
+		want := plain{Term: 3, DB: data, Entries: [][2]any{{uint64(2), data}}}
+		body, err := cbor.Marshal(want)
+		must(t, err)
+		s, err := unseal(slices.Concat(withHash(body)...))
+		must(t, err)
+		var got plain
+		_, err = cbor.UnmarshalFirst(slices.Concat(s.seal()...), &got)
+		if must(t, err); !reflect.DeepEqual(got, want) {
+			t.Errorf("a state with %d bytes has changed", size)
+		}
+	}
 }

@@ -25,6 +25,8 @@ import (
 	"go.uber.org/zap/zapcore"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/forktree/forktree/internal/sys/durable"
 )
 
 // This file converts between a state and etcd's own files; log.go reads the log.
@@ -86,6 +88,7 @@ func withVoters(dir string, s *state, voters int) (_ *state, err error) {
 func capture(db backend.Backend, dir string, cluster uint64, voters int) (*state, error) {
 	var content bytes.Buffer
 	snapshot := db.Snapshot()
+	content.Grow(int(snapshot.Size()))
 	_, err := snapshot.WriteTo(&content)
 	if err := errors.Join(err, snapshot.Close()); err != nil {
 		return nil, err
@@ -148,7 +151,7 @@ func writeMember(data string, s *state, id uint64) (err error) {
 	if err := os.MkdirAll(datadir.ToSnapDir(data), 0o700); err != nil {
 		return err
 	}
-	if err := WriteSynced(datadir.ToBackendFileName(data), s.DB); err != nil {
+	if err := durable.WriteFile(datadir.ToBackendFileName(data), s.DB); err != nil {
 		return err
 	}
 	metadata, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: &id, ClusterID: &s.Cluster})

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -132,6 +133,7 @@ func (v *Voter) supervise() {
 			return
 		}
 		force = false
+		debug.FreeOSMemory() // that of the states, before etcd needs its own
 		announce()
 		started := time.Now()
 		select {
