@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 var (
@@ -38,6 +39,7 @@ type remapping struct {
 	work        string
 	apart       bool // its blocks lie apart from what is always copied, so that they can be shared
 	mayBeUnsure float64
+	bug         *testenv.Bug // if set, it hears of each clone that is killed
 }
 
 func TestThreadsThatReallocKeepTheirMemory(t *testing.T) {
@@ -51,17 +53,17 @@ func TestThreadsThatReallocAndFreeNeighboursKeepTheirMemory(t *testing.T) {
 	}
 }
 
-const unsureAllowance = 0.25
+const unsureAllowance = 0.05
 
 // A fork that races with the freeing of memory may leave the pager unsure of a
-// page. Here it does in up to one clone in five; a pager that always gave up must not pass.
+// page. Here it does in about one clone in a hundred; a pager that always gave up must not pass.
 func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) {
-	remapping{work: "fuzz", mayBeUnsure: unsureAllowance}.run(t, allModes)
+	remapping{work: "fuzz", mayBeUnsure: unsureAllowance, bug: testenv.KnownBug(t, "K20")}.run(t, allModes)
 }
 
 // A shared page stays in doubt even once it has been touched, so more are at stake here.
 func TestFuzzedSharedMemoryMatchesItsModel(t *testing.T) {
-	remapping{work: "fuzz", apart: true, mayBeUnsure: unsureAllowance}.run(t, shareModes)
+	remapping{work: "fuzz", apart: true, mayBeUnsure: unsureAllowance, bug: testenv.KnownBug(t, "K20")}.run(t, shareModes)
 }
 
 // The kernel always has something to report here, so only the pager's marks can tell that the page was freed first.
@@ -101,13 +103,15 @@ func (r remapping) run(t *testing.T, modes []string) {
 				uri := fmt.Sprintf("/%s/%d", r.work, rand.Uint32())
 				raw, err := s.askNewClone(t, whole, strings.TrimSuffix(mode, "-shared"), uri)
 				if err != nil && strings.Contains(err.Error(), pager.ErrUnsure.Error()) {
-					unsure++
+					if unsure++; r.bug != nil {
+						r.bug.Errorf("%s: %v", uri, err)
+					}
 				} else if answer, _ := abi.ParseResponse(raw); string(answer.Body) != "ok" {
 					t.Errorf("%s: %s (error: %v)", uri, answer.Body, err)
 				}
 			}
 			t.Logf("%d clones, of which %d were killed because the pager was unsure", clones, unsure)
-			// Three standard deviations of chance are allowed: 11 of 20, or 26.5% of 10,000.
+			// Three standard deviations of chance are allowed: of 5%, that makes 4 of 20.
 			if share := r.mayBeUnsure * float64(clones); float64(unsure) > share+3*math.Sqrt(share) {
 				t.Error("that is too many")
 			}

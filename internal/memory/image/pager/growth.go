@@ -10,29 +10,28 @@ import (
 	"github.com/forktree/forktree/internal/memory/image/uffd"
 )
 
-// maxGrowths bounds the calls of mremap whose new lengths are remembered.
-const maxGrowths = 4096
+// A growth is the length that a thread last asked mremap for, which the event of a move does not say.
+type growth struct{ from, length uint64 }
 
-// A growth is the lengths that mremap was asked for at one address. A mapping that moves from there
-// has the latest, unless another call has come in between, and never more than the most.
-type growth struct{ latest, most uint64 }
-
-// noteGrowth remembers how long a mapping may be once it has moved, which its event does not say.
-func (p *Pager) noteGrowth(from, length uint64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.growths) == maxGrowths {
-		clear(p.growths)
+// noteGrowth keeps one for each living thread, and few of others.
+func (s *space) noteGrowth(thread uint32, g growth) {
+	if _, known := s.growths[thread]; !known {
+		maps.DeleteFunc(s.growths, func(thread uint32, _ growth) bool { return isGone(thread) })
 	}
-	p.growths[from], p.longest = growth{length, max(p.growths[from].most, length)}, max(p.longest, length)
+	s.growths[thread] = g
 }
 
-// growthAt is for a mapping that has just moved.
-func (p *Pager) growthAt(from uint64) growth {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return cmp.Or(p.growths[from], growth{p.longest, p.longest})
+// lengthsAfter bounds the length of a mapping that has just moved, and had so many bytes before.
+func (s *space) lengthsAfter(from, before uint64) (least, most uint64) {
+	for _, g := range s.growths {
+		if g.from == from {
+			least, most = min(cmp.Or(least, g.length), g.length), max(most, g.length)
+		}
+	}
+	return max(before, least), max(before, most)
 }
+
+func isGone(thread uint32) bool { return unix.Kill(int(thread), 0) == unix.ESRCH }
 
 // Nothing reports a mapping that grows where it lies. If another thread unmaps the shared pages in its way just
 // in time, they seem to have survived that, as they do after an unmap that fails. Whether such a page is in the page
@@ -78,7 +77,7 @@ func (s *space) plantWitness(thread uint32, start, way, end uint64) error {
 func (s *space) endAttempts(fd uffd.FD, caller uint32) error {
 	open := maps.Clone(s.attempts)
 	maps.DeleteFunc(open, func(thread uint32, _ attempt) bool {
-		return thread == caller || unix.Kill(int(thread), 0) == unix.ESRCH
+		return thread == caller || isGone(thread)
 	})
 	if len(open) == len(s.attempts) {
 		return nil

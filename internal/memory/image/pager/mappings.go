@@ -80,6 +80,10 @@ func isOwn(thread uint32, page uint64) bool {
 		return false
 	}
 	defer table.Close()
+	return isOwnIn(table, page)
+}
+
+func isOwnIn(table *os.File, page uint64) bool {
 	return flagsOf(table, page)&(pagePresent|pageOfFile) == pagePresent
 }
 

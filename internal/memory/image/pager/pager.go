@@ -89,9 +89,7 @@ type Pager struct {
 
 	mu       sync.Mutex // guards the rest
 	spaces   []*space
-	anchored int               // how many messages wait in the anchor
-	growths  map[uint64]growth // by address
-	longest  uint64            // at any address
+	anchored int // how many messages wait in the anchor
 }
 
 // New returns a pager with nothing to serve yet. It calls fail when it cannot
@@ -108,7 +106,7 @@ func New(source Source, fail func(error)) (*Pager, error) {
 		anchor.Close()
 		return nil, err
 	}
-	p := &Pager{source: source, fail: fail, anchor: anchor, sender: sender.(*net.UnixConn), growths: map[uint64]growth{}}
+	p := &Pager{source: source, fail: fail, anchor: anchor, sender: sender.(*net.UnixConn)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.running.Go(func() { p.stopped(p.supervise()) })
 	return p, nil
@@ -140,7 +138,7 @@ func (p *Pager) serve(fd int, layout Layout, l ledger) error {
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor, as the anchoring then does
 	s := &space{
 		pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, marksAt: layout.Marks,
-		ledger: l, pruned: l.inherited == nil, attempts: map[uint32]attempt{},
+		ledger: l, pruned: l.inherited == nil, attempts: map[uint32]attempt{}, growths: map[uint32]growth{},
 	}
 	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
 	p.mu.Lock()

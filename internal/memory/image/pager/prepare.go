@@ -24,6 +24,7 @@ func (p *Pager) prepare(c call) error {
 		return nil // the call fails
 	}
 	moved, grown := length, length
+	var asked growth
 	own, needsWitness := p.spaceOf(c.thread), false
 	if c.number == unix.SYS_MREMAP {
 		flags := c.args[3]
@@ -40,7 +41,18 @@ func (p *Pager) prepare(c call) error {
 				return refusal(unix.ENOMEM) // on which an allocator copies the block instead
 			}
 		}
-		p.noteGrowth(start, grown)
+		if asked = (growth{start, grown}); grown <= length {
+			asked.length = pageSize // its events say it all, and there may be one for each of several mappings
+		}
+		area := Extent{Start: start + length, End: start + grown} // that the mapping may take the place of
+		if flags&unix.MREMAP_FIXED != 0 {
+			area = Extent{Start: c.args[4], End: c.args[4] + grown}
+		}
+		if own != nil && area.Start%pageSize == 0 && area.End-area.Start <= mostHandedOver {
+			if err := own.handOver(c.thread, area); err != nil {
+				return err
+			}
+		}
 		if forced {
 			grown = length
 		}
@@ -56,6 +68,7 @@ func (p *Pager) prepare(c call) error {
 			if err := cmp.Or(s.endAttempts(fd, c.thread), s.prune(fd)); err != nil {
 				return err
 			}
+			s.noteGrowth(c.thread, asked)
 			if err := s.fillAll(fd, s.ledger.extents.Within(start, start+moved)); err != nil {
 				return err
 			}

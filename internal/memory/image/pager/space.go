@@ -37,6 +37,7 @@ type space struct {
 	ledger   ledger
 	marksAt  uint64             // 0 if it has no marks that can be trusted
 	attempts map[uint32]attempt // by thread
+	growths  map[uint32]growth  // likewise
 	err      error              // why an event could not be noted, after which nothing is filled
 	pruned   bool               // the ledger has nothing where the process has no mapping
 	faults   []uint64           // pages that threads wait for; at most one a thread
@@ -192,9 +193,10 @@ func (s *space) note(m uffd.Message, when period) error {
 	case uffd.Remap:
 		from, to, length := m.Moved()
 		maps.DeleteFunc(s.attempts, func(_ uint32, a attempt) bool { return a.from == from })
-		grown := s.pager.growthAt(from)
-		s.ledger.land(to, to+max(length, grown.latest), to+grown.most)
-		return s.ledger.remap(from, to, length, grown.most, when.until)
+		least, most := s.lengthsAfter(from, length)
+		s.ledger.land(to, to+least, to+most)
+		s.ledger.remove(to+length, to+least, period{until: when.until})
+		return s.ledger.remap(from, to, length, most, when.until)
 	case uffd.Fork:
 		child := s.ledger.fork()
 		return s.pager.serve(m.Child(), Layout{Extents: child.extents, Anonymous: s.layout.Anonymous, Marks: s.marksAt}, child)
