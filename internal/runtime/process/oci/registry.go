@@ -84,7 +84,7 @@ func fromRegistry(ctx context.Context, reference string, credentials []byte, ins
 		}
 		login = remote.WithAuth(authn.FromConfig(config))
 	}
-	puller, err := remote.NewPuller(login, remote.WithContext(ctx), remote.WithTransport(tlsOnly{insecure}))
+	puller, err := remote.NewPuller(login, remote.WithContext(ctx), remote.WithTransport(&privateHosts{next: tlsOnly{insecure}}))
 	if err != nil {
 		return source{}, err
 	}
