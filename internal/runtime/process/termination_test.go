@@ -26,6 +26,7 @@ signal.signal(signal.SIGTERM, flush)`
 	for name, c := range map[string]struct{ script, before string }{
 		"its child":                    {python + "server.py; true", child},
 		"its child, under two scripts": {"sh -c '" + python + "server.py; true'; true", child},
+		"its child, under a trap":      {"bash -c 'trap true TERM; " + python + "server.py; true'; true", child},
 		"one beside it":                {sender + " & " + python + "server.py; true", ""},
 	} {
 		for _, cloned := range []bool{false, true} {
