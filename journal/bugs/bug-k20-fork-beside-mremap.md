@@ -1,6 +1,6 @@
 # K20: a cloned server is killed when it forks while other threads call `mremap`
 
-Open, but about twenty times rarer. Found by the project's fuzzer of the memory map ([J340](bug-j340-unsure-of-shared-memory.md)), and shown
+Open, but much rarer. Found by the project's fuzzer of the memory map ([J340](bug-j340-unsure-of-shared-memory.md)), and shown
 on real nodes by a model that reproduced the known faults. No byte is wrong.
 
 **Cause.** The kernel reports a fork, an unmap and a move in any order. Where one mapping may have taken another's place around a
@@ -10,7 +10,7 @@ fork, the pager cannot tell whether the child has the snapshot's page there or z
 - The pages that a move to a fixed address replaces stayed on the ledger.
 - A move's new length was the most that any process had ever asked for at that address.
 
-**Fix.** `mremap` is held before it runs. The process now gets its own copy of what the call may replace, up to 1 MiB, and those
+**Fix.** `mremap` is held before it runs. The process now gets its own copy of what the call may replace, under 512 KiB, and those
 pages leave the ledger (`handOver`). The kernel carries a process's own pages through a fork exactly. A page leaves only once the
 page table shows it as the process's own. Lengths are remembered for each thread.
 
@@ -21,9 +21,12 @@ page table shows it as the process's own. Lengths are remembered for each thread
 | Now, in the same five | 3 of 1,000 |
 | Now, in all 30 cases of `remap_test.go` | 6 of 2,400 |
 
+Those runs had a bound of 1 MiB. It was then halved, so that the tests of larger growths still reach their code. On real nodes, 2 of 60
+requests failed, against 9 and 12 before.
+
 **Test.** The two `TestFuzzed…MatchesItsModel` allow 5% in place of 25%, and report each kill as this bug.
 
-**Cost.** An `mremap` that grows copies up to 1 MiB of its neighbour, once.
+**Cost.** An `mremap` that grows copies under 512 KiB of its neighbour, once.
 
 **What is left.** By reading: an unmap, a move into the hole and a fork, all between one held call and its event. And a removal that
 could not be marked first, as in J340. To order those exactly, `fork` or `munmap` would have to be held too. A signal then fails

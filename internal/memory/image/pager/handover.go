@@ -8,7 +8,7 @@ import (
 )
 
 // mostHandedOver bounds what an mremap is made to copy of memory that it only might take the place of.
-const mostHandedOver = 1 << 20
+const mostHandedOver = 512 << 10
 
 // handOver gives a waiting thread's process its own copy of the pages in an area, and takes them off the ledger.
 // The kernel then keeps them exactly, through forks too. Pages that cannot be written stay as they are.

@@ -48,7 +48,7 @@ func (p *Pager) prepare(c call) error {
 		if flags&unix.MREMAP_FIXED != 0 {
 			area = Extent{Start: c.args[4], End: c.args[4] + grown}
 		}
-		if own != nil && area.Start%pageSize == 0 && area.End-area.Start <= mostHandedOver {
+		if own != nil && area.Start%pageSize == 0 && area.End-area.Start < mostHandedOver {
 			if err := own.handOver(c.thread, area); err != nil {
 				return err
 			}

@@ -49,7 +49,7 @@ func (t *termination) advance() {
 	for _, pid := range due {
 		if _, done := t.signalled[pid]; !done {
 			t.signalled[pid] = cmp.Or(t.signalled[parentOf(pid)], time.Now()) // nested shells get one patience together
-			_ = unix.Kill(pid, unix.SIGTERM) // it may just have ended
+			_ = unix.Kill(pid, unix.SIGTERM)                                  // it may just have ended
 		}
 	}
 }
