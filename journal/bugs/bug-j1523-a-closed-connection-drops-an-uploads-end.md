@@ -1,6 +1,6 @@
 # J1523: a Node.js h2c server that answers first loses the end of confirmed uploads, with no fault at all
 
-Open. Found by a model testing the gateway from outside. It is a variant of R9. A server with `protocol: h2c` and `concurrency: 8`
+Found by a model testing the gateway from outside. It is a variant of R9. A server with `protocol: h2c` and `concurrency: 8`
 answers 202 and reads on at 50 KB a second. 40 clients each send 300,000 bytes, get 202 and stay connected. In two runs, 19 and 22
 uploads ended at 294,912 bytes. Twelve clients pass, and so do 40 in HTTP/1.1. A single upload loses its end too if its instance
 is stopped, though the server lives on for 6 s.
@@ -10,3 +10,11 @@ is stopped, though the server lives on for 6 s.
 **Cause.** The exchange ends once the last DATA frame is written, when the server may have up to a window unread. `Pool.put` then
 retires a connection if more than `concurrency` plus 8 are idle, and `terminate` closes them all. Node.js destroys a closed
 session's streams with what they have buffered.
+
+**Fix.** A connection that has lately carried a body is ended by GOAWAY, and the server closes it when its handlers are done. Nothing
+on the wire shows how much of the last window has been read, so the exchange itself cannot wait for that.
+
+**Test.** `TestH2CServerReadsAnAnsweredBodyThoughItsConnectionIsNotKept`.
+
+**Cost.** A server that ignores GOAWAY keeps such a connection for two minutes, and an instance has up to 1,024 of them. gRPC calls
+do not count. A server that exits at SIGTERM without finishing its handlers still loses what they had not read.

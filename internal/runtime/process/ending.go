@@ -69,7 +69,7 @@ const tidyingPart = 40
 
 func (in *instance) terminate() {
 	in.caller.BeginGrace()
-	in.kept.end() // a server may wait for them to close
+	in.kept.retire() // a server may wait for them to close
 	if in.dismissal.Load() == nil {
 		in.awaitIdleThreads(in.fn.Grace / tidyingPart)
 	}

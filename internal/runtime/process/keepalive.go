@@ -150,12 +150,18 @@ func (k *keepAlive) suspend() {
 	k.closeIf(anyConn)
 }
 
-// end gives every later request a connection of its own.
+// end is retire, and returns once no connection is left.
 func (k *keepAlive) end() {
+	k.h2c.Close()
+	k.retire()
+}
+
+// retire gives every later request a connection of its own.
+func (k *keepAlive) retire() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.ended = true
-	k.h2c.Close()
+	k.h2c.Retire()
 	k.closeIf(anyConn)
 }
 

@@ -23,6 +23,8 @@ const (
 	lastStreamID             = 1<<31 - 1
 	// partingTime is how long a server has to take a stream's last frames, and to close a connection that is retired.
 	partingTime = time.Second
+	// readOnTime is how long a server has to read the last window of a body, which is ample for a first one at 1 KiB a second.
+	readOnTime = 2 * time.Minute
 )
 
 // ErrRefused says that the server has not begun with a request, and never will. No other error does.
@@ -42,10 +44,11 @@ type conn struct {
 	changed        sync.Cond
 	stream         *Stream // nil while it is idle
 	nextID         uint32
-	window, widest int  // for sending: what it is, and the most that it has been
-	streamWindow   int  // that a new stream has for sending
-	settled        bool // the server's settings have been acknowledged, before which nginx may refuse a body
-	spent          bool // it takes no further stream
+	window, widest int       // for sending: what it is, and the most that it has been
+	streamWindow   int       // that a new stream has for sending
+	settled        bool      // the server's settings have been acknowledged, before which nginx may refuse a body
+	spent          bool      // it takes no further stream
+	readBy         time.Time // until then the server may be reading an earlier stream's body
 }
 
 func newConn(p *Pool, socket Socket) *conn {
@@ -79,8 +82,23 @@ func (c *conn) write(frames func() error) {
 	}
 }
 
-// retire lets the server close first. To close on unread frames would reset the connection, which servers log as a failure.
-func (c *conn) retire() {
+func (c *conn) bodiesReadBy() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.readBy
+}
+
+func (c *conn) interrupt() {
+	c.mu.Lock()
+	s := c.stream
+	c.mu.Unlock()
+	if s != nil {
+		s.Interrupt()
+	}
+}
+
+// hangUp lets the server close first. To close on unread frames would reset the connection, which servers log as a failure.
+func (c *conn) hangUp() {
 	_ = c.socket.CloseWrite() // these fail only if it is closed
 	_ = c.socket.SetReadDeadline(time.Now().Add(partingTime))
 }

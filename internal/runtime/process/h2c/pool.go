@@ -7,9 +7,15 @@ package h2c
 
 import (
 	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/net/http2"
 )
+
+// mostParting bounds the connections that wait for their server to close them. Beyond it the oldest is not waited for.
+const mostParting = 1024
 
 // A Socket is a connection to the server.
 type Socket interface {
@@ -23,10 +29,11 @@ type Socket interface {
 type Pool struct {
 	MostIdle int
 
-	mu     sync.Mutex // guards the rest
-	open   map[*conn]bool
-	idle   []*conn // they take turns, so that a server's workers share the requests
-	closed bool
+	mu              sync.Mutex // guards the rest
+	open            map[*conn]bool
+	idle            []*conn // they take turns, so that a server's workers share the requests
+	parting         []*conn // the oldest is first
+	closed, retired bool
 }
 
 // Reuse begins a stream on an idle connection. It returns nil if there is none.
@@ -39,7 +46,7 @@ func (p *Pool) Reuse() *Stream {
 		if s := c.newStream(); s != nil {
 			return s
 		}
-		c.retire()
+		p.retire(c)
 	}
 	return nil
 }
@@ -60,6 +67,7 @@ func (p *Pool) Open(socket Socket) *Stream {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.open, c)
+		p.parting = slices.DeleteFunc(p.parting, func(other *conn) bool { return other == c })
 	}()
 	return s
 }
@@ -71,14 +79,45 @@ func (p *Pool) put(c *conn, reusable bool) {
 	switch {
 	case p.closed || p.MostIdle == 0:
 		c.socket.Close()
-	case !reusable:
-		c.retire()
+	case !reusable || p.retired:
+		p.retire(c)
 	case len(p.idle) < p.MostIdle:
 		p.idle = append(p.idle, c)
 	default:
-		p.idle[0].retire()
+		p.retire(p.idle[0])
 		p.idle = append(p.idle[1:], c)
 	}
+}
+
+// retire ends a connection, with mu held. A handler may still be reading a body that has been sent and answered, which nothing
+// on the wire shows, and Node.js drops that with the connection. So such a server is told to go away, and closes when it is done.
+func (p *Pool) retire(c *conn) {
+	switch readBy := c.bodiesReadBy(); {
+	case !p.open[c] || slices.Contains(p.parting, c):
+	case time.Until(readBy) < partingTime:
+		c.hangUp()
+	default:
+		if len(p.parting) == mostParting {
+			p.parting[0].hangUp()
+			p.parting = p.parting[1:]
+		}
+		p.parting = append(p.parting, c)
+		_ = c.socket.SetReadDeadline(readBy) // fails only if it is closed
+		go c.write(func() error { return c.framer.WriteGoAway(0, http2.ErrCodeNo, nil) })
+	}
+}
+
+// Retire is for a server that is about to stop. It fails the open streams, and from now on no connection is kept.
+func (p *Pool) Retire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.idle {
+		p.retire(c)
+	}
+	for c := range p.open {
+		c.interrupt()
+	}
+	p.idle, p.retired = nil, true
 }
 
 // Close returns once every connection is closed, which a snapshot relies on. Later ones are not kept.

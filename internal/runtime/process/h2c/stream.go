@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -22,6 +23,7 @@ type Stream struct {
 	answer
 	window      int  // for sending
 	begun, sent bool // the request's head, and its end
+	fed         bool // it has a body
 	widened     bool // the server has asked for more of the body
 	reset       bool // by the server
 	failure     error
@@ -98,6 +100,7 @@ func (s *Stream) reserve(wanted int, last bool) (size int, open bool) {
 	for ; s.failure == nil; c.changed.Wait() {
 		if size = max(0, min(wanted, frameBytes, s.window, c.window)); size > 0 || wanted == 0 {
 			s.window, c.window, s.sent = s.window-size, c.window-size, last && size == wanted
+			s.fed = s.fed || size > 0
 			return size, true
 		}
 	}
@@ -138,6 +141,9 @@ func (s *Stream) Close(code http2.ErrCode) {
 	c.mu.Lock()
 	c.stream = nil
 	unfinished, answered := s.begun && !s.reset && !(s.sent && s.whole), s.whole
+	if s.fed && s.sent && answered && !strings.HasPrefix(s.head.Header.Get("Content-Type"), "application/grpc") { // whose status ends a call both ways
+		c.readBy = time.Now().Add(readOnTime)
+	}
 	c.mu.Unlock()
 	if unfinished {
 		c.write(func() error { return c.framer.WriteRSTStream(s.id, code) })
