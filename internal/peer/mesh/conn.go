@@ -513,8 +513,12 @@ func (c *conn) close() {
 		call.fail()
 		delete(c.calls, id)
 	}
-	for _, cancel := range c.serving {
-		cancel()
+	for id, cancel := range c.serving {
+		if s := c.senders[replyBodyID(id)]; s != nil && s.early && c.receivers[callBodyID(id)] == nil {
+			s.forget() // it has been answered and has all arrived, so its function reads on without the caller
+		} else {
+			cancel()
+		}
 	}
 	for _, s := range c.senders {
 		s.stop()

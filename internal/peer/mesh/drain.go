@@ -19,6 +19,11 @@ func (m *Mesh) Drain(ctx context.Context) {
 	await(func(c *conn) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		for _, s := range c.senders {
+			if s.answered { // its client may have left, sure that the function gets it all
+				return true
+			}
+		}
 		return !c.closed && (len(c.serving) > 0 || c.outbox.short.bytes+c.outbox.long.bytes > 0)
 	})
 	// Closing a socket with unread bytes resets it, and drops what it has not sent.

@@ -78,3 +78,35 @@ func TestCallWhoseBodyIsStillBeingReadDoesNotTimeOut(t *testing.T) {
 		return nil
 	}, func(t *testing.T, m, _ *Mesh) { open(t, m, "", inPieces([]byte("seat"), io.EOF)) })
 }
+
+func TestAnsweredCallGetsAllOfItsBodyThoughItsCallerStops(t *testing.T) {
+	const size = 3 * firstWindow
+	var got atomic.Int64
+	overPipe(t, func(_ string, body Body) Body {
+		first, _ := body.Next()
+		got.Add(int64(len(first)))
+		return newSource(func(s *source) ([]byte, error) {
+			for s.taken.Load() > 1 {
+				select {
+				case <-s.closed:
+					return nil, ErrAborted
+				case <-time.After(time.Second):
+				}
+				piece, err := body.Next()
+				if got.Add(int64(len(piece))); err != nil {
+					return nil, err
+				}
+			}
+			return []byte{}, nil
+		})
+	}, func(t *testing.T, m, _ *Mesh) {
+		if piece, err := open(t, m, "", inPieces(make([]byte, size), io.EOF)).Next(); len(piece) > 0 || err != nil {
+			t.Fatalf("in place of an early end came %q, %v", piece, err)
+		}
+		m.Drain(t.Context())
+		m.Close()
+		if time.Sleep(time.Hour); got.Load() != size {
+			t.Errorf("%d of %d bytes could be read", got.Load(), size)
+		}
+	})
+}

@@ -222,6 +222,11 @@ func (c *conn) handleBodyFrame(f frame) (sound bool) {
 			r.mu.Lock()
 			r.early = true
 			r.mu.Unlock()
+			if s := r.opposite; s != nil {
+				c.mu.Lock()
+				s.answered = true
+				c.mu.Unlock()
+			}
 		}
 	case kindEnd:
 		trailer, err := ParseTrailer(f.payload)

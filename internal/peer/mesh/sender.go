@@ -37,6 +37,8 @@ type sender struct {
 	// These are guarded by conn.mu.
 	credit           int
 	started, stopped bool
+	early            bool     // the body has had its early end
+	answered         bool     // it is a call's, whose reply has had one
 	queued           *message // the last that it put in the outbox
 }
 
@@ -68,7 +70,7 @@ func (s *sender) sendBody() (whole bool) {
 		if err != nil {
 			return false
 		}
-		if len(piece) == 0 && !(s.send(newMessage(kindEarly, s.id, nil)) && s.sendEnd()) {
+		if len(piece) == 0 && !s.sendEarlyEnd() {
 			return false
 		}
 		for len(piece) > 0 {
@@ -79,6 +81,13 @@ func (s *sender) sendBody() (whole bool) {
 			piece = piece[size:]
 		}
 	}
+}
+
+func (s *sender) sendEarlyEnd() bool {
+	s.conn.mu.Lock()
+	s.early = true
+	s.conn.mu.Unlock()
+	return s.send(newMessage(kindEarly, s.id, nil)) && s.sendEnd()
 }
 
 func (s *sender) sendEnd() bool {
