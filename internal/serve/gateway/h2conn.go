@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -27,8 +26,6 @@ const (
 	// A connection carries up to h2Streams requests at once, each of which may send h2Window bytes ahead of its reader.
 	h2Streams, h2Window = 250, 256 << 10
 	h2FrameBytes        = 16 << 10
-	// h2MostLinger bounds the wait for a client that was told to go away, and may still be reading.
-	h2MostLinger = 2 * time.Minute
 )
 
 var errHTTP2 = errors.New("the client speaks HTTP/2")
@@ -42,13 +39,14 @@ type h2Conn struct {
 	client *client
 	in     *bufio.Reader
 	frames frameScanner
+	unread h2Unread
 	out    cork
 	server http.Server
 	closed context.Context
 	close  context.CancelFunc
 
-	reading sync.Mutex   // net/http's last read may outlast its Close
-	readBy  atomic.Int64 // the budget's age at which a client that keeps to steadyRate has all that was written
+	reading       sync.Mutex // net/http's last read may outlast its Close
+	hadLongHeader bool       // one of over a frame; guarded by reading
 
 	mu                      sync.Mutex
 	uses, requests, streams int
@@ -92,9 +90,13 @@ func (h *h2Conn) linger() {
 	lingers := h.lingers
 	h.mu.Unlock()
 	if c := h.client; lingers && !c.account.wasShed() {
-		c.account.awaitClient(time.Duration(h.readBy.Load()) - time.Since(c.server.budget.born))
+		c.account.awaitClient(h.unread.patience())
 		_ = c.conn.CloseWrite() // the connection ends however these do
-		_, _ = io.Copy(io.Discard, h)
+		for frames := make([]byte, h.in.Size()); ; c.account.awaitClient(h.unread.patience()) {
+			if _, err := h.Read(frames); err != nil || h.unread.patience() == 0 {
+				return
+			}
+		}
 	}
 }
 
@@ -103,7 +105,12 @@ func (h *h2Conn) Read(p []byte) (int, error) {
 	defer h.reading.Unlock()
 	defer h.client.account.noteProgress() // it may be a request, whose handler has yet to start
 	n, err := h.in.Read(p)
-	if h.frames.scan(p[:n]) {
+	charged := h.hadLongHeader
+	h.frames.scan(p[:n], func(f frameStart) {
+		h.unread.heard(f)
+		h.hadLongHeader = h.hadLongHeader || f.kind() == http2.FrameContinuation
+	})
+	if h.hadLongHeader && !charged {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.client.account.addFixed(h2LongHeaderBytes)
@@ -119,10 +126,8 @@ func (h *h2Conn) Read(p []byte) (int, error) {
 }
 
 func (h *h2Conn) Write(p []byte) (int, error) {
-	now := time.Since(h.client.server.budget.born)
-	by := max(now, time.Duration(h.readBy.Load())) + time.Duration(len(p))*time.Second/steadyRate
-	h.readBy.Store(int64(min(by, now+h2MostLinger)))
-	return h.out.Write(p)
+	n, err := h.out.Write(h.unread.wrote(p))
+	return min(n, len(p)), err
 }
 
 func (h *h2Conn) Close() error {

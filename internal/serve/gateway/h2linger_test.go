@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -27,5 +30,35 @@ func TestDrainResetsNoHTTP2ClientThatStillReads(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func TestDrainWaitsForNoHTTP2ClientThatHasReadItsAnswer(t *testing.T) {
+	t.Parallel()
+	const size = 900_000
+	s := serve(t, func(x *Exchange) { x.answer(abi.Response{Status: http.StatusOK, Body: make([]byte, size)}) })
+	f := frameTo(t, s, size)
+	f.WriteWindowUpdate(0, size)
+	f.ask("GET", "/", true)
+	for watching := true; watching; { // until its own ping shows that nothing more has come
+		frame, err := f.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		switch frame := frame.(type) {
+		case *http2.DataFrame:
+			if frame.StreamEnded() {
+				f.WritePing(false, [8]byte{})
+			}
+		case *http2.PingFrame:
+			if watching = !frame.IsAck(); watching {
+				f.WritePing(true, frame.Data)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if s.Drain(ctx); ctx.Err() != nil {
+		t.Error("the drain waited for an idle client")
 	}
 }
