@@ -15,3 +15,8 @@ waited, at any `concurrency`. That left half-made changes behind ([J1300](bug-j1
 
 **Cost.** A handler that hangs with a lock held blocks others until more than `concurrency` hang. J60 stays open for a handler that spins,
 and with a `concurrency` of 1: such a program needs no locks, so neither unwinding the handler nor running the next beside it is safe.
+
+**At a `concurrency` of 1.** A handler was hung on real nodes in a sleep, a `select`, a polling loop, a query and a loop of calls. Each time an earlier order's hook, ticker and goroutine
+reached the database and a host. They get `timeout` and twice `grace`, which is more than any other stop gives; [J1572](bug-j1572-half-a-second-to-finish.md) was the exception. What is lost is what any
+release loses too: a batch with no hook, or a later timer. Only further requests could fill that batch. A program that reads its stock, waits and then writes it is sound at this `concurrency`,
+and looks the same from outside, so no request may run beside the one that hangs.

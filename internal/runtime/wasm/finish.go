@@ -6,7 +6,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -37,32 +36,29 @@ func (in *instance) stop(cause error) {
 				in.kill(cause)
 				return
 			}
-			patience := in.fn.Grace
-			if cause == runtime.ErrTimeout { // it has been waited for already
-				patience = 0
-			}
 			in.turn.Lock()
 			defer in.turn.Unlock()
-			in.finish(patience, cause)
+			in.finish(cause)
 		}()
 	})
 }
 
 func (in *instance) CutOff() string { return *cmp.Or(in.cutOff.Load(), new("")) }
 
-// finish has the instance end by itself. A guest that computes gets patience to take the order. The caller holds the turn.
-func (in *instance) finish(patience time.Duration, cause error) {
-	if in.send(time.Now().Add(patience+in.reportTime), wire.Finish, nil) == nil {
+// finish has the instance end by itself. A guest that computes, or gets no core, has a grace more to take the order.
+// The caller holds the turn.
+func (in *instance) finish(cause error) {
+	if in.send(time.Now().Add(in.fn.Grace+in.reportTime), wire.Finish, nil) == nil {
 		in.ending = true
-		go in.awaitFinish(patience, cause)
+		go in.awaitFinish(cause)
 	}
 }
 
 // awaitFinish ends the process when its work is done, or when it has been silent
 // for too long.
-func (in *instance) awaitFinish(patience time.Duration, cause error) {
+func (in *instance) awaitFinish(cause error) {
 	defer in.kill(cause)
-	finished, err := in.nextReport(patience)
+	finished, err := in.nextReport(in.fn.Grace)
 	if !finished && err == nil {
 		_, _ = in.nextReport(in.fn.Grace)
 	}

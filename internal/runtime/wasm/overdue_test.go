@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,6 +94,24 @@ func TestBufferIsFlushedAfterARequestThatNeverReturns(t *testing.T) {
 	clone := s.clone(t)
 	want := placeOrders(t, clone, 3)
 	timeOut(t, clone, "/sleep?ms=3600000")
+	awaitGone(t, clone)
+	if !slices.Equal(u.takeBuyers(), want) {
+		t.Error("the upstream did not hear of every buyer")
+	}
+}
+
+func TestWorkerThatIsSlowToHearOfAHungHandlerStillFinishesItsWork(t *testing.T) {
+	t.Parallel()
+	u := newUpstream(t)
+	s := u.subject(t, "hook")
+	s.fn.Grace = 12 * time.Second
+	clone := s.clone(t)
+	want := placeOrders(t, clone, 3)
+	over := overrun(t, clone, "/sleep?ms=3600000")
+	must(syscall.Kill(clone.PID(), syscall.SIGSTOP))
+	<-over
+	time.Sleep(time.Second) // without a core
+	_ = syscall.Kill(clone.PID(), syscall.SIGCONT)
 	awaitGone(t, clone)
 	if !slices.Equal(u.takeBuyers(), want) {
 		t.Error("the upstream did not hear of every buyer")
