@@ -13,7 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// An instance may call until its grace is over. When no node is left in service, those that stop must see to that together.
+// An instance may call and connect until its grace is over. When no node is left in service, those that stop must see to that together.
 
 const (
 	// Other nodes are asked every askEvery, or every askPerNode for each of them if that is longer.
@@ -22,12 +22,14 @@ const (
 	silenceLimit = 5 * time.Second
 )
 
-// callGraph has only the functions that call others.
-func callGraph(view *catalog.View) chain.Graph {
+// callGraph has only the functions that need other nodes to finish their work: for their calls, or for etcd to grant their connections.
+func (n *node) callGraph() chain.Graph {
 	graph := chain.Graph{}
-	for name, record := range view.Functions {
+	for name, record := range n.catalog.View().Functions {
 		canary, _ := record.Numbered(record.Canary.Revision)
-		if callees := slices.Concat(record.Spec.Calls, canary.Spec.Calls); len(callees) > 0 {
+		needsPermits := len(record.Spec.ConnectionLimits)+len(canary.Spec.ConnectionLimits) > 0
+		lastServed := n.clock.Now().Add(-record.Spec.StreamGrace - record.Spec.Timeout - graceLimit) // of an instance that has yet to end
+		if callees := record.Serving(lastServed).Calls; len(callees) > 0 || needsPermits {
 			graph[name] = callees
 		}
 	}
@@ -40,7 +42,7 @@ func askingPeriod(view *catalog.View) time.Duration {
 
 // leaveOrStay is leave, but gives the drain up if the successors stop too. It would end callees beside their callers.
 func (dr *drainer) leaveOrStay(ctx context.Context, handOver func(context.Context) error) (awaitCopies func()) {
-	if view := dr.catalog.View(); len(callGraph(view)) > 0 {
+	if view := dr.catalog.View(); len(dr.loop.callGraph()) > 0 {
 		leaving, left := context.WithCancel(context.Background())
 		var watching sync.WaitGroup
 		defer watching.Wait()

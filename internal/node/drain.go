@@ -271,7 +271,11 @@ func (dr *drainer) shed(ctx context.Context) (instances, rights int, alone bool)
 		}
 		to := rules.ShareOut(unused, findRecipients())
 		alone = len(to) == 0
-		dr.loop.do(func() { dr.loop.startGift(f, to, false) })
+		dr.loop.do(func() {
+			if !f.rules.Stays() {
+				dr.loop.startGift(f, to, false)
+			}
+		})
 	}
 	return instances, max(rights, dr.rightsInLedger()), alone
 }

@@ -54,7 +54,7 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 
 	front.Drain(closing)
 	// With no successor, other nodes' instances may still need this one's, its vote and its planner.
-	together := !n.drainer.reached(rules.Replacing) && len(callGraph(n.catalog.View())) > 0
+	together := !n.drainer.reached(rules.Replacing) && len(n.callGraph()) > 0
 	if !together {
 		n.mesh.Drain(closing)
 	}
@@ -83,7 +83,7 @@ func (n *node) awaitRequests(ctx context.Context, front *gateway.Server) {
 // finishInstances gives their grace to the instances that a drain has left, as it does when no other node can take over.
 // Callers end before the functions that they call: those of this node, and if it stops together with others, theirs too.
 func (n *node) finishInstances(closing context.Context, together bool) {
-	graph := callGraph(n.catalog.View())
+	graph := n.callGraph()
 	closed, _ := closing.Deadline()
 	// Each link of a chain on another node keeps to the limits of finishPool.
 	ctx, cancel := context.WithDeadline(context.Background(), closed.Add(time.Duration(min(len(graph), chain.MaxDepth))*(closeTime+graceLimit)))

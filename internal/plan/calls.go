@@ -19,16 +19,24 @@ type CallCounts struct {
 	Made     map[string]uint64
 }
 
-// LendPriorities returns the functions with the priorities that their callers give them. It changes none of those that it is given.
-func LendPriorities(functions []*Function) []*Function {
-	graph, own := chain.Graph{}, make(map[string]int, len(functions))
+// CallGraph has those of the functions that call any.
+func CallGraph(functions []*Function) chain.Graph {
+	graph := chain.Graph{}
 	for _, fn := range functions {
-		own[fn.Name] = fn.Priority
 		if len(fn.Calls) > 0 {
 			graph[fn.Name] = fn.Calls
 		}
 	}
-	raised := graph.Priorities(func(function string) int { return own[function] })
+	return graph
+}
+
+// LendPriorities returns the functions with the priorities that their callers give them. It changes none of those that it is given.
+func LendPriorities(functions []*Function) []*Function {
+	own := make(map[string]int, len(functions))
+	for _, fn := range functions {
+		own[fn.Name] = fn.Priority
+	}
+	raised := CallGraph(functions).Priorities(func(function string) int { return own[function] })
 	functions = slices.Clone(functions)
 	for i, fn := range functions {
 		if priority, lent := raised[fn.Name]; lent {

@@ -1,6 +1,6 @@
 # J1503: a node that stops beside full nodes ends a callee beside its caller, so the caller's buffer is lost
 
-Open. Found at 675cce2a by a model checking the promises from outside. Three nodes have `--room 2`. The Node.js servers `shop` and `store`
+Found at 675cce2a by a model checking the promises from outside. Three nodes have `--room 2`. The Node.js servers `shop` and `store`
 run on n0, and a third function's `min: 4` fills the other two. `shop` confirms 20 orders, and sends them to `store` at SIGTERM. Send
 SIGTERM to n0. `store` ends at once with no successor, and the call of `shop` waits until `shop` is killed. All 20 orders are lost: 2 of 2
 runs. So they were in one run with `forktree node drain n0`, which printed "Drained n0" and exited with 0. With `min: 2`, none is lost.
@@ -11,3 +11,10 @@ these orders were confirmed, and n0 had both the callee and the time. This is T1
 **Cause,** by reading. `leaveOrStay` (internal/node/calls.go) orders the functions only if no other node is in service, whether or not
 one can run the callee. Otherwise `Relief.Check` gives up 500 ms after the last start, and the phase `Empty` dismisses all pools at once.
 The same should follow if the callee's successors fail to start, or if its only right cannot move for want of etcd.
+
+**Fix.** A function that runs nowhere else lags behind its node's drain, while an upstream function has an instance there or on another draining node of the site.
+If it has no instance and no node has room, the draining node offers it room again.
+
+**Test.** `TestCalleeWithNoRoomElsewhereOutlastsItsCallerInADrain`.
+
+**Cost.** Such a drain takes a grace for each link.

@@ -14,3 +14,6 @@ callee with no instance needs in order to start.
 | **Give the drain up, and ask the other nodes for their instances** | Chosen. It uses the existing status call, and does nothing in a cluster with no `calls` |
 
 A node that has not answered for 5 s counts as gone. The order follows the `calls` of main revisions and canaries. The simulator does not model it.
+
+Functions with `connection_limits` are waited for as callers are, since they need etcd. A [drain](../bugs/bug-j1503-stop-beside-full-nodes-ends-a-callee-first.md) and a
+[division of room](../bugs/bug-j1502-priority-ends-a-callee-first.md) keep the same order by rules in `internal/plan`, which the simulator shares.

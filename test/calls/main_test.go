@@ -80,14 +80,14 @@ func inBothRuntimes(t *testing.T, sites []int, test func(t *testing.T, s *shop))
 	}
 }
 
-func newShop(t testing.TB, language string, sites []int) *shop {
+func newShop(t testing.TB, language string, sites []int, nodeArgs ...string) *shop {
 	if language == "node" {
 		processtest.Need(t, "shop-node")
 	}
 	s := &shop{t: t, language: language, paths: http.NewServeMux()}
 	s.host = httptest.NewServer(s.paths)
 	t.Cleanup(s.host.Close)
-	s.Cluster = clustertest.Start(t, local.Config{Sites: sites})
+	s.Cluster = clustertest.Start(t, local.Config{Sites: sites, Args: nodeArgs})
 	return s
 }
 

@@ -3,21 +3,13 @@ package calls_test
 import (
 	"errors"
 	"fmt"
-	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/forktree/forktree/internal/cli/local"
-	"github.com/forktree/forktree/internal/lab/database"
-	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
-	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func must(t testing.TB, err error) {
@@ -35,84 +27,6 @@ func stopTogether(nodes ...*local.Node) error {
 	}
 	stops.Wait()
 	return errors.Join(errs...)
-}
-
-// The database holds all work up until the till's grace has begun.
-func TestConfirmedOrdersArriveOnceHoweverTheirInstanceStops(t *testing.T) {
-	t.Parallel()
-	testenv.Need(t, database.Installed(), database.Needs)
-	module, err := wasm.Build(t.Context(), "testdata/till", manifest.New("till"))
-	must(t, err)
-	for name, stop := range map[string]func(s *shop, till manifest.Function) error{
-		"release": func(s *shop, till manifest.Function) error {
-			_, err := s.Client().Deploy(s.t.Context(), till, module, nil)
-			return err
-		},
-		"delete": func(s *shop, till manifest.Function) error {
-			_, err := s.Client().DeleteFunction(s.t.Context(), till.Name)
-			return err
-		},
-		"one node":  func(s *shop, _ manifest.Function) error { return stopTogether(s.Nodes[1]) },
-		"all nodes": func(s *shop, _ manifest.Function) error { return stopTogether(s.Nodes...) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			db, err := database.Start(t.Context(), `CREATE TABLE orders (id text); CREATE TABLE opened ();
-				CREATE FUNCTION gate() RETURNS void LANGUAGE plpgsql
-				AS 'BEGIN WHILE NOT EXISTS (SELECT FROM opened) LOOP PERFORM pg_sleep(0.02); END LOOP; END'`)
-			must(t, err)
-			t.Cleanup(db.Stop)
-			s := newShop(t, "go", []int{2})
-			_, err = s.Client().SetSecret(t.Context(), "orders", []byte(db.Address))
-			must(t, err)
-			stopping, arrived := s.newStop("stopping"), make(chan string, 100)
-			stopping.open()
-			s.paths.HandleFunc("/arrived", func(_ http.ResponseWriter, r *http.Request) { arrived <- r.URL.RawQuery })
-
-			ledger, till := s.function("ledger"), s.function("till", "ledger")
-			ledger.Grace, ledger.Deadline = manifest.MaxGrace, 3*time.Second
-			till.Grace, till.Quota, till.Concurrency = manifest.MaxGrace, 1, 8
-			till.StreamGrace, till.Databases, till.Env["HOST"] = time.Second, []string{"orders"}, s.host.URL
-			s.deploy(ledger)
-			clustertest.Deploy(t, s.Cluster, till, module)
-			s.place("ledger", "s0-n0")
-			s.place("till", "s0-n1")
-			buyer := &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
-			var want []string
-			for _, way := range []string{"hook", "goroutine", "handler"} {
-				for i := range 3 {
-					order := fmt.Sprint(way, i)
-					response, err := buyer.Get(s.Nodes[1].GatewayURL() + "/function/till/" + way + "?" + order)
-					must(t, err)
-					if response.Body.Close(); response.StatusCode != http.StatusOK {
-						t.Fatalf("%s got %s", order, response.Status)
-					}
-					want = append(want, "host-"+order, "ledger-"+order)
-				}
-			}
-
-			stopped := make(chan error, 1)
-			go func() { stopped <- stop(s, till) }()
-			await(t, "the hook", stopping.arrived)
-			operator, err := pgx.Connect(t.Context(), db.Address)
-			must(t, err)
-			defer operator.Close(t.Context())
-			_, err = operator.Exec(t.Context(), "INSERT INTO opened DEFAULT VALUES")
-			must(t, err)
-			must(t, await(t, "the stop", stopped))
-			var got []string
-			for range want {
-				got = append(got, await(t, fmt.Sprint("more than ", got), arrived))
-			}
-			slices.Sort(got)
-			slices.Sort(want)
-			var rows string
-			err = operator.QueryRow(t.Context(), "SELECT count(*) || ' ' || count(DISTINCT id) FROM orders").Scan(&rows)
-			if !slices.Equal(got, want) || len(arrived) > 0 || rows != "9 9" {
-				t.Errorf("%v arrived, and the database has %q, %v", got, rows, err)
-			}
-		})
-	}
 }
 
 func TestARequestThatOutlastsAStopCostsItsInstanceNoGrace(t *testing.T) {

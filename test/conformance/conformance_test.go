@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,6 +91,17 @@ var visits = []visit{
 	{"write beside a transaction", func(s *shop) []any { return []any{s.get("/beside"), s.notes()} }, "200 <nil> <nil> <nil> beside"},
 	{"commit after the answer", func(s *shop) []any { return []any{s.get("/commit-later"), s.told(), s.notes()} }, "200 <nil> <nil> committed later"},
 	answerTo("/values", ""),
+	{"changes of schema and a restart", func(s *shop) []any {
+		s.alter("CREATE TABLE sales (id text PRIMARY KEY, price integer, at date)")
+		s.sell("a")
+		s.alter("ALTER TABLE sales ADD hall text DEFAULT 'arena'")
+		s.sell("b")
+		s.alter("ALTER TABLE sales ALTER price TYPE numeric, ALTER at TYPE timestamp")
+		s.restartDatabase()
+		s.sell("c")
+		s.alter("INSERT INTO notes SELECT concat_ws(' ', id, price, at, hall) FROM sales")
+		return []any{s.notes()}
+	}, "a 19 2030-03-04 00:00:00 arena,b 19 2030-03-04 00:00:00 arena,c 19.99 2030-03-04 19:30:00 arena"},
 
 	{"ids", func(s *shop) []any {
 		return []any{len(tally(strings.Fields(strings.Join(each(90, func(int) string { return s.get("/ids") }), " "))))}
@@ -178,6 +190,33 @@ func (s *shop) order(count *int) []string {
 	results = append(results, buy(13))
 	*count += len(results)
 	return results
+}
+
+func (s *shop) alter(text string) {
+	_, err := s.db.Exec(s.t.Context(), text)
+	must(s.t, err)
+}
+
+// sell retires no instance, so that one meets the change. It tries again, since a restart breaks connections.
+func (s *shop) sell(id string) {
+	clustertest.Eventually(s.t, func() error {
+		s.requests.Store(0)
+		return differs(s.get("/sell?id="+id), "200 <nil>")
+	})
+}
+
+// restartDatabase crashes one session, upon which PostgreSQL ends all and starts afresh.
+func (s *shop) restartDatabase() {
+	conn, err := s.db.Acquire(s.t.Context())
+	must(s.t, err)
+	var checkpointer int
+	const find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer' AND pid <> $1"
+	must(s.t, conn.QueryRow(s.t.Context(), find, 0).Scan(&checkpointer))
+	must(s.t, syscall.Kill(int(conn.Conn().PgConn().PID()), syscall.SIGQUIT))
+	conn.Release()
+	clustertest.Eventually(s.t, func() error { return s.db.QueryRow(s.t.Context(), find, checkpointer).Scan(new(int)) })
+	s.db.Reset()
+	time.Sleep(time.Second) // after which both pgx and the node check an idle connection, so that no later visit meets a broken one
 }
 
 func (s *shop) scaleIn() {

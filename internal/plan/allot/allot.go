@@ -25,6 +25,9 @@ type Claim struct {
 	// A function that runs nowhere may take the site's last instance of an equal that also runs elsewhere.
 	RunsNowhere, RunsElsewhere bool
 
+	// Awaited says that a caller's instance is ending, and may need one of this function's to finish its work.
+	Awaited bool
+
 	Slow bool // to end its instances
 
 	Places []Place // for each node
@@ -122,6 +125,11 @@ func (c *Claim) settle() {
 
 // meet takes claims in order of priority.
 func (s *Site) meet(claims []*Claim) {
+	for _, c := range claims {
+		if c.Awaited && c.total == 0 {
+			s.grow(c, Minimum)
+		}
+	}
 	for _, equals := range byPriority(claims) {
 		s.raise(equals, Minimum)
 	}

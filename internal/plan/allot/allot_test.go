@@ -212,3 +212,14 @@ func TestOnlyAnEqualsMinimumOutranksStreams(t *testing.T) {
 		}
 	}
 }
+
+func TestCalleeOfAnEndingCallerKeepsOneInstancesRoom(t *testing.T) {
+	for running := range 2 {
+		caller, callee, other, higher := claim(0, 0, 1, 0), claim(0, 0, 0, running), claim(0, 0, 0, 1-running), claim(1, 2, 0, 0)
+		caller.Callees, caller.Places[0].Lasting, callee.Awaited = map[*Claim]bool{callee: true}, 0, true
+		Divide(make([]Free, 2), []*Claim{caller, callee, other, higher})
+		if !slices.Equal(callee.allotted(), []int{0, 1}) || !slices.Equal(higher.allotted(), []int{1, 0}) {
+			t.Errorf("a callee with %d instances got %v, and the higher priority %v", running, callee.allotted(), higher.allotted())
+		}
+	}
+}

@@ -72,7 +72,11 @@ func (c *Claim) bid(nth int, least Kind) bid {
 // and the instances that are ready for a minimum.
 func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
 	inSite, onNode = b.leavesStranger(other, node)
+	inSite = max(inSite, btoi(other.Awaited))
 	switch {
+	// A caller's room would be free too late, and a call that may never come is no reason to end a higher priority.
+	case b.Awaited && b.kind == Minimum && b.nth > b.Min && (other.Callees[b.Claim] || other.Priority > b.Priority && b.Demand == 0):
+		return math.MaxInt, math.MaxInt
 	case b.relieves(other):
 		return min(inSite, max(1, min(other.Demand, b.nth))), other.Places[node].Min
 	case !b.Callees[other]:

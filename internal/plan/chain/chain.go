@@ -19,6 +19,8 @@ type Terms struct {
 	Depth    int           // 0 for a client's request
 	Left     time.Duration // until a caller's timeout, after which nobody waits for the answer
 	Starting bool          // it is part of an instance's start or of a warm-up, and no client's
+	// Finishing says that a stopping instance may be waiting for it, and has no later time to call.
+	Finishing bool
 }
 
 // A Rank is a request's claim on a place in a function's queue. The zero value is that of the function's own clients.
@@ -42,7 +44,7 @@ func Inherit(requests ...Terms) Terms {
 	t := requests[0]
 	for _, other := range requests[1:] {
 		t.Priority, t.Depth, t.Left = max(t.Priority, other.Priority), min(t.Depth, other.Depth), max(t.Left, other.Left)
-		t.Starting = t.Starting && other.Starting
+		t.Starting, t.Finishing = t.Starting && other.Starting, t.Finishing || other.Finishing
 	}
 	t.Depth++
 	return t
@@ -65,7 +67,7 @@ func (t Terms) Admit(deadline time.Duration) (budget time.Duration, v Verdict) {
 		return 0, TooDeep
 	case t.Left <= 0:
 		return 0, OutOfTime
-	case t.Starting:
+	case t.Starting, t.Finishing:
 		deadline = max(deadline, StartPatience)
 	}
 	return min(deadline, t.Left), Admitted

@@ -24,6 +24,17 @@ func (g Graph) Upstream(function string) (callers []string) {
 	return callers
 }
 
+// Downstream returns the functions of which the given one is Upstream.
+func (g Graph) Downstream(function string) (callees []string) {
+	for callee := range g.reach(function) {
+		if !g.reach(callee)[function] {
+			callees = append(callees, callee)
+		}
+	}
+	slices.Sort(callees)
+	return callees
+}
+
 func (g Graph) reach(function string) map[string]bool {
 	reached := map[string]bool{function: true}
 	for queue := []string{function}; len(queue) > 0; queue = queue[1:] {

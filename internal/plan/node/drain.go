@@ -38,18 +38,18 @@ const (
 
 // followPhase makes the function's report and its pool follow the drain.
 func (f *Function) followPhase(local *plan.Local) {
-	n := f.node
-	n.understate(local, n.phase >= Unlisted && f.servedElsewhere())
-	if n.phase >= Empty {
+	phase := f.phase()
+	phase.understate(local, phase >= Unlisted && f.servedElsewhere())
+	if phase >= Empty {
 		f.pool.Dismiss("the node is draining")
 	}
 }
 
-func (n *Node) understate(local *plan.Local, servedElsewhere bool) {
-	if n.phase >= Replacing {
+func (p Phase) understate(local *plan.Local, servedElsewhere bool) {
+	if p >= Replacing {
 		local.Ceiling, local.MemoryBound, local.Limit = new(0), false, 0
 	}
-	if n.phase >= Empty || n.phase >= Unlisted && servedElsewhere {
+	if p >= Empty || p >= Unlisted && servedElsewhere {
 		local.Serving, local.Capacity = false, 0
 	}
 }

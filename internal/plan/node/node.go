@@ -40,13 +40,14 @@ type Node struct {
 	bySnapshot map[string][]*Function // main and canary revisions
 	visits
 	lists
+	lags
 	forecastAt   time.Duration
 	privateBytes int64 // of all instances, as each pool last said
 }
 
 // New returns a node with no functions.
 func New(config Config) *Node {
-	return &Node{Config: config, byName: map[string]*Function{}, lists: lists{stale: allLists}, forecastAt: never}
+	return &Node{Config: config, byName: map[string]*Function{}, lists: lists{stale: allLists}, lags: lags{callersDrain: map[*Function]bool{}}, forecastAt: never}
 }
 
 // Add gives a name its pool, for good. The function counts as deleted until Deploy.
@@ -87,6 +88,7 @@ func (n *Node) begin(now time.Duration) {
 }
 
 func (n *Node) sync() {
+	n.syncLags()
 	n.syncPlanned() // the agent needs it to say what each pool must keep
 	for _, f := range n.awake {
 		f.sync()

@@ -38,6 +38,7 @@ func (n *Node) Obey(now time.Duration, orders []plan.Order) (routed bool) {
 func (f *Function) obey(order *plan.Order) {
 	n := f.node
 	f.outlook, f.unhurried = order.Outlook, order.Unhurried
+	n.callersDrain[f] = order.Allotment.CallersDrain
 	f.syncKeep()
 	if f.lacks(order.Fetch) {
 		f.fetch(order.Fetch.Feed, order.Allotment.MayTake)

@@ -33,7 +33,7 @@ func (n *Node) observe() (plan.Observation, []*Function) {
 		seen.Functions = append(seen.Functions, f.observe(freeMemory))
 		if f.split() {
 			companion := f.describeCanary()
-			n.understate(&companion, true)
+			f.phase().understate(&companion, true)
 			seen.Functions = append(seen.Functions, companion)
 		}
 	}
@@ -77,7 +77,7 @@ func (f *Function) setCeiling(local *plan.Local, freeMemory int64) {
 	fit, lacksLedger := f.main.fit, f.node.Machine.LacksLedger()
 	local.Ceiling, local.Checking = f.ceiling, !fit.Known
 	local.MemoryBound, local.InstanceBytes = fit.Fits() && !lacksLedger, fit.OwnBytes+fit.DirtyBytes
-	if f.node.phase >= Empty {
+	if f.phase() >= Empty {
 		local.Ceiling = new(0)
 	}
 	f.pool.SetCeiling(local.Ceiling)

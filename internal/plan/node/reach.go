@@ -18,7 +18,7 @@ func (f *Function) Servable(answers func(node string) bool) bool {
 		f.reachedAt = now
 	}
 	s := &f.status
-	forks := s.Serving && s.Limit > 0 && f.node.phase < Empty
+	forks := s.Serving && s.Limit > 0 && f.phase() < Empty
 	return s.Live > 0 || forks || !f.outlook.Unservable && now < f.reachedAt+reachPatience
 }
 

@@ -80,9 +80,11 @@ func (p *step) divideRoom(all []*survey) {
 	if len(surveys) > 1 || slices.ContainsFunc(surveys, (*survey).confined) {
 		p.allot(surveys, free)
 	}
+	calledFromDrains := p.calleesOf(surveys, (*survey).drains)
 	for _, s := range surveys {
 		for _, n := range s.members {
 			n.confine()
+			n.allotment.CallersDrain = calledFromDrains[s.fn.Name]
 		}
 	}
 }
@@ -96,16 +98,12 @@ func (n *surveyed) withinCeiling(instances int) int {
 }
 
 func (p *step) allot(surveys []*survey, free []allot.Free) {
-	var claims []*allot.Claim
 	against := rivalsByPriority(surveys)
 	for _, s := range surveys {
 		s.makeClaim(against[s.fn.Priority])
-		if s.claim.Want > 0 || s.live() > 0 || len(s.pins) > 0 {
-			claims = append(claims, &s.claim)
-		}
 	}
 	linkCallees(surveys)
-	site := allot.Divide(slices.Clone(free), claims)
+	site := p.divideSparingCallees(surveys, free)
 	awaited := make([]bool, len(free)) // some function has yet to start what it is allotted there
 	for _, s := range surveys {
 		for _, n := range s.members {
@@ -117,6 +115,16 @@ func (p *step) allot(surveys []*survey, free []allot.Free) {
 		s.timeEndings()
 		s.explainAllotment(surveys)
 	}
+}
+
+func divide(surveys []*survey, free []allot.Free) *allot.Site {
+	var claims []*allot.Claim
+	for _, s := range surveys {
+		if s.claim.Want > 0 || s.claim.Awaited || s.live() > 0 || len(s.pins) > 0 {
+			claims = append(claims, &s.claim)
+		}
+	}
+	return allot.Divide(slices.Clone(free), claims)
 }
 
 func (s *survey) live() int { return s.total(func(n *surveyed) int { return n.Live }) }
@@ -264,7 +272,7 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 		if lacksMemory && awaited[n.index] && s.claim.Want > s.claim.Min && !n.allotment.Capped {
 			n.allotment.Capped, n.allotment.Extra = true, left.Fits(&place)
 		}
-		if s.claim.Want > 0 || n.allotment.Capped {
+		if s.claim.Want > 0 || s.claim.Awaited || n.allotment.Capped {
 			n.allotment.Room = place.Meanwhile
 		}
 		if unopposed := place.Allotted + left.Room; unopposed < n.Live+free[n.index].Room {

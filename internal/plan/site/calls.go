@@ -1,7 +1,11 @@
 package site
 
 import (
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/allot"
+	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/plan/demand"
 )
 
@@ -79,4 +83,64 @@ func linkCallees(surveys []*survey) {
 			}
 		}
 	}
+}
+
+// divideSparingCallees keeps an instance's room for each function that an ending instance may yet call. It takes one division to tell which will end.
+func (p *step) divideSparingCallees(surveys []*survey, free []allot.Free) *allot.Site {
+	site := divide(surveys, free)
+	awaited := p.calleesOf(surveys, func(s *survey) bool { return s.ends() || slices.ContainsFunc(surveys, s.willYieldTo) })
+	if len(awaited) == 0 {
+		return site
+	}
+	for _, s := range surveys {
+		s.claim.Awaited = awaited[s.fn.Name] && (s.live() > 0 || s.plan.Outlook.Lasting == 0)
+		for _, n := range s.members {
+			place := &s.claim.Places[n.index]
+			place.Allotted, place.Outranked = n.Live, false
+		}
+	}
+	return divide(surveys, free)
+}
+
+// ends reports whether the function has an instance that is to make way, or that is neither ready nor wanted.
+func (s *survey) ends() bool {
+	surplus := s.live() > s.want
+	return slices.ContainsFunc(s.members, func(n *surveyed) bool {
+		return s.claim.Places[n.index].Allotted < n.Live || n.Ready < n.Live && (surplus || n.room < n.Live)
+	})
+}
+
+// willYieldTo reports whether a floor that waits for images or rights may yet take one of the function's instances.
+// The room that it takes meanwhile could not be had back for a callee.
+func (s *survey) willYieldTo(other *survey) bool {
+	floor, kept := max(other.fn.Min, other.fn.Due), max(s.claim.Min, s.claim.Held)
+	if other.fn.Priority > s.fn.Priority && len(other.hold.Nodes) == 0 {
+		floor, kept = max(floor, other.fn.Floor(other.hold)), s.claim.Min
+	}
+	elsewhere := max(0, other.plan.Outlook.Lasting-other.total((*surveyed).lasting))
+	if other == s || s.live() <= kept || elsewhere+other.claim.Total() >= min(floor, other.fn.Quota) {
+		return false
+	}
+	return slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Live > 0 && other.claim.Places[n.index].Most > 0 })
+}
+
+func (s *survey) drains() bool {
+	return slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Live > 0 && n.withinCeiling(1) == 0 })
+}
+
+// calleesOf returns the functions downstream of those that qualify. The next step leaves none of them out for being idle.
+func (p *step) calleesOf(surveys []*survey, qualifies func(*survey) bool) (callees map[string]bool) {
+	var graph chain.Graph
+	for _, s := range surveys {
+		if len(s.fn.Calls) == 0 || !qualifies(s) {
+			continue
+		}
+		if graph == nil {
+			graph, callees = plan.CallGraph(p.Deployed), map[string]bool{}
+		}
+		for _, callee := range graph.Downstream(s.fn.Name) {
+			callees[callee], p.changed = true, append(p.changed, callee)
+		}
+	}
+	return callees
 }

@@ -180,8 +180,8 @@ type Call struct {
 	// ForRequest says that a client or another function waits for the call, as far as the node can tell.
 	ForRequest bool
 
-	caller        *Caller
-	late, inGrace bool
+	caller *Caller
+	late   bool
 }
 
 // BeginCall works out a call's terms from the requests that may have made it.
@@ -193,7 +193,7 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	made, now := Call{caller: c, Sample: clues.Sample, Wanted: context.Background(), inGrace: c.stopping}, time.Now()
+	made, now := Call{caller: c, Sample: clues.Sample, Wanted: context.Background()}, time.Now()
 	requests, waits := c.suspects(clues, now)
 	if waits {
 		made.late, made.Wanted = requests[0].left(now) <= 0, requests[0].outOfTime(now)
@@ -211,6 +211,7 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	}
 	made.Terms = chain.Inherit(terms...)
 	made.Terms.Depth = max(made.Terms.Depth, min(clues.Depth, chain.MaxDepth)+1)
+	made.Terms.Finishing = made.Terms.Finishing || c.stopping
 	made.ForRequest = len(requests) > 0 && !made.Terms.Starting
 	return made
 }
@@ -265,9 +266,6 @@ func (c Call) Admit(deadline time.Duration) (budget time.Duration, v chain.Verdi
 	t := c.Terms
 	if !c.late {
 		t.Left = chain.Unhurried
-	}
-	if c.inGrace {
-		deadline = max(deadline, chain.StartPatience)
 	}
 	return t.Admit(deadline)
 }

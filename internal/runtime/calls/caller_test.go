@@ -141,6 +141,20 @@ func TestTheCallsOfAStoppingInstanceWaitForAStart(t *testing.T) {
 	}
 }
 
+func TestCallsThatAreMadeForAStoppingInstanceWaitForAStartToo(t *testing.T) {
+	stopping, middle := newCaller(), newCaller()
+	begin(t.Context(), stopping, clients("a")).End()
+	stopping.BeginGrace()
+	request := abi.BeginRequest(nil, "GET", "/", "middle")
+	AddTerms(&request, "shop", stopping.BeginCall(Clues{}, nil).Terms)
+	terms, _ := ReadTerms(request.End(nil))
+	begin(t.Context(), middle, clients("b"))
+	begin(WithTerms(t.Context(), terms, 0), middle, clients("c"))
+	if budget, _ := middle.BeginCall(Clues{}, nil).Admit(time.Second); budget < manifest.MaxGrace {
+		t.Errorf("it may wait %v", budget)
+	}
+}
+
 func TestASamplesMarkGoesWithTheCallsThatCopyIt(t *testing.T) {
 	c := newCaller()
 	sample := begin(t.Context(), c, http.Header{abi.SampleHeader: {"1"}})

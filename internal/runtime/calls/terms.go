@@ -12,11 +12,12 @@ import (
 // The gateway writes these on every call, for the function that is called and for the node that runs it.
 // It drops them from whatever a client or a function sends.
 const (
-	CallerHeader   = "Forktree-Caller"
-	DepthHeader    = "Forktree-Call-Depth"
-	PriorityHeader = "Forktree-Priority"
-	TimeLeftHeader = "Forktree-Time-Left-Ms"
-	startingHeader = "Forktree-Caller-Starting"
+	CallerHeader    = "Forktree-Caller"
+	DepthHeader     = "Forktree-Call-Depth"
+	PriorityHeader  = "Forktree-Priority"
+	TimeLeftHeader  = "Forktree-Time-Left-Ms"
+	startingHeader  = "Forktree-Caller-Starting"
+	finishingHeader = "Forktree-Caller-Finishing"
 )
 
 // ClientKeyHeader says whose share a request counts against, if not that of its address.
@@ -32,6 +33,9 @@ func AddTerms(request *abi.Builder, caller string, t chain.Terms) {
 	if t.Starting {
 		request.AddField([]byte(startingHeader), []byte("1"))
 	}
+	if t.Finishing {
+		request.AddField([]byte(finishingHeader), []byte("1"))
+	}
 }
 
 // ReadTerms is the reverse, and reports false for a client's request.
@@ -45,7 +49,8 @@ func ReadTerms(request []byte) (t chain.Terms, isCall bool) {
 	}
 	left := time.Duration(number(TimeLeftHeader)) * time.Millisecond
 	starting := abi.RequestField(request, []byte(startingHeader)) != nil
-	return chain.Terms{Priority: number(PriorityHeader), Depth: number(DepthHeader), Left: left, Starting: starting}, true
+	finishing := abi.RequestField(request, []byte(finishingHeader)) != nil
+	return chain.Terms{Priority: number(PriorityHeader), Depth: number(DepthHeader), Left: left, Starting: starting, Finishing: finishing}, true
 }
 
 type termsKey struct{}

@@ -25,13 +25,15 @@ func (g *Gateway) SetDraining(draining bool) {
 }
 
 // CutStreams aborts the streams that have outlasted a stopping node's drain.
-func (g *Gateway) CutStreams() { g.streams.endOlder(lastingStream) }
+func (g *Gateway) CutStreams() {
+	g.streams.endWhere(func(s *openStream) bool { return !s.ofInstance && time.Since(s.began) >= lastingStream })
+}
 
 // GiveUp is for a node that is about to exit. No request is tried from now on, so one
 // whose try fails is answered with the error. Streams are aborted.
 func (g *Gateway) GiveUp() {
 	g.givenUp.Store(true)
-	g.streams.endOlder(0)
+	g.streams.endWhere(func(*openStream) bool { return true })
 }
 
 // SetCutOff fails the readiness check of a node that could answer no request.

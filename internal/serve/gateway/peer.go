@@ -167,6 +167,8 @@ func (c *peerCall) bytes() int64 {
 // enter leaves a drain to the pool, which has the instance.
 func (c *peerCall) enter(f *Function, headBytes int) *openStream {
 	s := &openStream{pool: f.pool, client: clientOf(c.request), fixed: c.bytes() + int64(headBytes), grace: -1}
+	terms, _ := calls.ReadTerms(c.request)
+	s.ofInstance = terms.Finishing
 	s.abort = func() {
 		go s.up.abort()
 		go s.down.abort()

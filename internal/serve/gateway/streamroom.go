@@ -55,7 +55,9 @@ type openStream struct {
 	socket bool
 	// grace is how long it may go on at a draining node. A negative one is without end.
 	grace time.Duration
-	abort func() // must not block; it is never called once the room has let the stream go
+	// ofInstance says that it is a call which ends with its caller's grace, so that no drain need end it sooner.
+	ofInstance bool
+	abort      func() // must not block; it is never called once the room has let the stream go
 
 	up, down flow
 
@@ -167,7 +169,7 @@ func (r *streamRoom) sweep() {
 	for s := range r.open {
 		if lasted := now.Sub(s.began); lasted >= lastingStream {
 			r.paths.add(age, s.path)
-			if !r.drainingSince.IsZero() && s.grace >= 0 && min(now.Sub(r.drainingSince), lasted) >= s.grace {
+			if !r.drainingSince.IsZero() && !s.ofInstance && s.grace >= 0 && min(now.Sub(r.drainingSince), lasted) >= s.grace {
 				r.end(s, cut, "their node drains; see stream_grace")
 				continue
 			}
@@ -236,13 +238,13 @@ func (r *streamRoom) end(s *openStream, cut cuts, why string) {
 	}
 }
 
-func (r *streamRoom) endOlder(age time.Duration) {
+func (r *streamRoom) endWhere(ends func(*openStream) bool) {
 	cut := cuts{}
 	defer cut.report()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for s := range r.open {
-		if time.Since(s.began) >= age {
+		if ends(s) {
 			r.end(s, cut, "their node stops; see --drain-timeout")
 		}
 	}

@@ -146,7 +146,7 @@ func (f *Function) openStream(x *Exchange, uri string, client fair.Client, headB
 	hangUp, upload := x.hangUp, x.upload
 	s := &openStream{
 		pool: f.pool, client: client, path: f.pathOf(uri), socket: x.h2 == nil, grace: f.spec.Load().StreamGrace,
-		fixed: x.account.lend() + pumpBytes + int64(headBytes),
+		fixed: x.account.lend() + pumpBytes + int64(headBytes), ofInstance: x.call != nil,
 	}
 	s.abort = func() {
 		hangUp.cancel()
@@ -262,7 +262,7 @@ func (x *Exchange) acceptsTrailer() bool {
 // takes no more. What is then still on its way to the function has a place of its own in the room, and holds up no connection.
 func (f *Function) finishRequest(x *Exchange, status int, answer exchange.Body) {
 	room := x.room
-	rest := &openStream{client: x.stream.client, grace: x.stream.grace, fixed: pumpBytes + int64(len(x.encoded))}
+	rest := &openStream{client: x.stream.client, grace: x.stream.grace, ofInstance: x.stream.ofInstance, fixed: pumpBytes + int64(len(x.encoded))}
 	rest.abort = func() { go answer.Close() }
 	room.enter(rest)
 	f.chargeInstance(rest, answer)

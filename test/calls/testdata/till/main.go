@@ -2,22 +2,18 @@
 package main
 
 import (
-	"context"
 	"io"
 	"log"
 	"net/http"
 	"net/url"
 	"os"
 	"sync"
-
-	"github.com/forktree/forktree/sdk"
-	"github.com/forktree/forktree/sdk/postgres"
 )
 
 var (
-	db       = postgres.Open("orders")
-	host     = os.Getenv("HOST")
-	buffered = make(chan string, 100)
+	goroutines sync.WaitGroup
+	host       = os.Getenv("HOST")
+	buffered   = make(chan string, 100)
 )
 
 func get(address string) {
@@ -35,29 +31,26 @@ func finish(order string) {
 	get(host + "/arrived?host-" + order)
 }
 
-func init() {
-	sdk.OnFlush(func(context.Context) {
-		var orders sync.WaitGroup
-		for len(buffered) > 0 {
-			order := <-buffered
-			get(host + "/stopping")
-			orders.Go(func() { finish(order) })
-		}
-		orders.Wait()
-	})
-	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Length", "2")
-		io.WriteString(w, "ok")
-		switch order := r.URL.RawQuery; r.URL.Path {
-		case "/hook":
-			buffered <- order
-		case "/goroutine":
-			go finish(order)
-		case "/handler":
-			w.(http.Flusher).Flush()
-			finish(order)
-		}
-	}))
+func flush() {
+	var orders sync.WaitGroup
+	for len(buffered) > 0 {
+		order := <-buffered
+		get(host + "/stopping")
+		orders.Go(func() { finish(order) })
+	}
+	orders.Wait()
 }
 
-func main() {}
+func confirm(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Length", "2")
+	io.WriteString(w, "ok")
+	switch order := r.URL.RawQuery; r.URL.Path {
+	case "/hook":
+		buffered <- order
+	case "/goroutine":
+		goroutines.Go(func() { finish(order) })
+	case "/handler":
+		w.(http.Flusher).Flush()
+		finish(order)
+	}
+}

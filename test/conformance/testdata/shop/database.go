@@ -122,3 +122,9 @@ func statementTimeout() (timeout string) {
 	tx.QueryRow("SHOW statement_timeout").Scan(&timeout)
 	return timeout
 }
+
+var _ = route("/sell", func(r *http.Request) []any {
+	at := time.Date(2030, 3, 4, 19, 30, 0, 0, time.UTC)
+	_, err := db.Exec("INSERT INTO sales (id, price, at) VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", r.FormValue("id"), 19.99, at)
+	return []any{err}
+})
