@@ -75,6 +75,9 @@ func (in *instance) takeAddress() (netip.Addr, error) {
 		})
 		err = in.cell.SetAddress(address)
 	}
+	if hosts := in.fn.ReachableHosts(); err == nil && len(hosts) > 0 {
+		err = in.cell.CallFromOwnAddress(egress.Elsewhere(hosts))
+	}
 	if err != nil {
 		in.end()
 		return address, fmt.Errorf("giving the instance an address: %w", err)

@@ -8,7 +8,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // ownAddresses lists those of the interfaces, as SIOCGIFCONF has them, less loopback's.
@@ -66,12 +65,11 @@ func TestLookupForIPv4AloneFindsAnAllowedHost(t *testing.T) {
 
 func TestSocketToAHostShowsTheInstancesOwnAddress(t *testing.T) {
 	t.Parallel()
-	fn, artifact := unrulyFolder(t, "pass")
-	fn.AllowHosts = []string{"10.1.2.3:5432"} // to connect a UDP socket sends nothing
-	s, bug := packaged(t, fn, artifact), testenv.KnownBug(t, "J1307")
-	in := s.replica(s.whole())
-	got := ask(t, in, python(`probe = socket.socket(type=socket.SOCK_DGRAM); probe.connect(("10.1.2.3", 5432)); answer = probe.getsockname()[0]`))
-	if own := ask(t, in, python(ownAddresses)); got != own {
-		bug.Errorf("it shows %s, and not %s", got, own)
+	s := warmUnruly(t, "pass", "10.1.2.3:5432", "db.example:5432") // to connect a UDP socket sends nothing
+	for _, in := range []runtime.Instance{s.clone(s.whole()), s.replica(s.whole())} {
+		own := ask(t, in, python(ownAddresses))
+		for host, want := range map[string]string{"10.1.2.3": own, "db.example": own, "localhost": "127.0.0.1"} {
+			expect(t, in, `probe = socket.socket(type=socket.SOCK_DGRAM); probe.connect(("`+host+`", 5432)); answer = probe.getsockname()[0]`, want)
+		}
 	}
 }

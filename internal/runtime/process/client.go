@@ -73,6 +73,22 @@ type client struct {
 	readsOneRequest func() bool
 	// skipsBodies, unless nil, reports the same of a server that reads further requests. It is relied on only for uploads.
 	skipsBodies func() bool
+	// workers, unless nil, takes the place of dial. excused, unless nil, hears of the time that their hooks have added to a request's.
+	workers *hookedWorkers
+	excused func(time.Duration)
+}
+
+// connect moves the deadline by the time that a new worker's hook takes.
+func (c client) connect(t *terms) (connection, error) {
+	if c.workers == nil {
+		return c.dial(t.deadline)
+	}
+	was := t.deadline
+	conn, err := c.workers.dial(&t.deadline)
+	if added := t.deadline.Sub(was); added > 0 && c.excused != nil {
+		c.excused(added)
+	}
+	return conn, err
 }
 
 type connection interface {
@@ -145,7 +161,7 @@ func (c client) exchange(ctx context.Context, dst []byte, request exchange.Reque
 			}
 		}
 	}
-	if x.conn, err = c.dial(t.deadline); err != nil {
+	if x.conn, err = c.connect(&x.terms); err != nil {
 		return reply{}, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
 	if x.id != "" {

@@ -177,7 +177,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	restoration := &criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies,
-			ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
+			ReadOnly: t.image.ReadOnly, Writable: t.image.Writable, StopSignal: t.image.StopSignal,
 			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + scratchPath,
 			Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds)},
 	}

@@ -116,6 +116,7 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		load := workload{calls: len(fn.ReachableHosts()) > 0}
 		err = load.measureConcurrency(in)
 		p.Concurrency, p.Echoes = load.concurrency, t.echoes && in.kept.serverEchoes()
+		p.RunsNode = t.heaps && in.runsNode()
 	}
 	if err == nil || errors.Is(err, errManyZombies) { // which only cuts that measure short
 		p.Replica, err = in.startCost(ctx, l)
@@ -130,6 +131,14 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 	return nil
 }
 
+// runsNode reports whether any of the server's processes does.
+func (in *instance) runsNode() bool {
+	return slices.ContainsFunc(in.cell.PIDs(), func(pid int) bool {
+		program, _ := os.Readlink(in.cell.Path(fmt.Sprintf("/proc/%d/exe", pid))) // it may have ended
+		return strings.HasSuffix(program, "/node")
+	})
+}
+
 // refusalTime is ample for a runtime to refuse an agent, which it does before it runs the program.
 const refusalTime = 5 * time.Second
 
@@ -138,6 +147,7 @@ const refusalTime = 5 * time.Second
 func (r *processRuntime) launchTrialReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate) (*instance, launched, error) {
 	t.echoes = fn.Env[reseed.EchoSwitch] != "off"
 	for {
+		t.heaps = t.echoes
 		reads.From(ctx).Begin()
 		in := r.newInstance("warm-up", fn)
 		l, err := in.launchReplica(ctx, t, jail.Files{})
@@ -243,11 +253,15 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 		prepend(env, "NODE_OPTIONS", reseed.NodeEcho, " ")
 		prepend(env, "JAVA_TOOL_OPTIONS", reseed.JavaEcho, " ")
 	}
+	if t.heaps {
+		prepend(env, "NODE_OPTIONS", reseed.NodeHeaps, " ")
+	}
 	if reseed.StartsPython(serverOrder(in.fn, t.container, nil).Argv) {
 		prepend(env, "PYTHONPATH", reseed.PythonExits, ":")
 	}
 	order := serverOrder(in.fn, t.container, env)
-	order.Mark, order.ReadOnly = files.Mark != nil, t.container.lastingVolumes(in.fn)
+	order.Mark = files.Mark != nil
+	order.ReadOnly, order.Writable = t.container.volumeMounts(in.fn)
 	hosts := fmt.Sprintf("%v %s\n%s", address, hostname, egress.HostsFile(egress.Routes(in.fn.ReachableHosts())))
 	order.Replica = &warden.Identity{Hostname: hostname, Hosts: hosts}
 	l, err := in.launch(ctx, order)
@@ -301,6 +315,7 @@ type replicaTemplate struct {
 	container *container // nil unless the function has an image
 	secrets   *secretFiles
 	echoes    bool // see platform
+	heaps     bool // see reseed.NodeHeaps
 }
 
 // replicaTemplate returns the image's, which lasts as long as the image does.
@@ -316,6 +331,7 @@ func (r *processRuntime) replicaTemplate(img *image.Image, fn manifest.Function,
 			return nil, fmt.Errorf("unpacking the snapshot's files: %w", err)
 		}
 		t.echoes = p.Echoes && fn.Env[reseed.EchoSwitch] != "off"
+		t.heaps = t.echoes || p.RunsNode
 		r.spawn(func() {
 			r.followSecrets(t.secrets, img.Lost())
 			forget()
@@ -358,7 +374,7 @@ func (t *replicaTemplate) furnish(fn manifest.Function, memory io.ReaderAt) (err
 	}
 	// A cloned function's code also has its checkpoint, its parent's files and the agents.
 	err = errors.Join(root.RemoveAll(criu.Images), root.RemoveAll(reseed.Dir), t.jail.NameUser(t.container.accountOr(fn)))
-	err = errors.Join(err, reseed.InstallEcho(root), reseed.InstallPeer(root), reseed.InstallExits(root))
+	err = errors.Join(err, reseed.InstallEcho(root), reseed.InstallPeer(root), reseed.InstallExits(root), reseed.InstallHeaps(root))
 	for _, name := range slices.Sorted(maps.Keys(warden.Identity{}.Files())) { // each cell mounts its own on these
 		err = errors.Join(err, writeForAll(root, name, nil))
 	}

@@ -40,7 +40,9 @@ type container struct {
 	bundle  oci.Bundle
 	account warden.Account
 	home    string
-	volumes map[string]string // those that are not scratch: their real paths, by the image's names
+	volumes map[string]string // their real paths, by the image's names
+
+	readOnly, writable []string // for a parent's clones; see volumeMounts
 
 	// The files as the server sees them now. Their contents are the bundle as it came,
 	// and then whatever has been added.

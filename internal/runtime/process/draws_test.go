@@ -74,25 +74,17 @@ require('http').createServer((q, r) => r.end(q.url === '/draw' ? 'drawn ' + draw
 			testenv.Tool(t, "ruby")
 			expectDraws(t, must(deploySource(t, "server.rb", rubyWays, "", []string{"ruby", "server.rb"})), drawPath)
 		},
-	})
-}
-
-func TestGeneratorsThatNoAgentStandsBeforeDifferInEachClone(t *testing.T) {
-	differ := func(t *testing.T, s *subject, draw []byte) {
-		bug := testenv.KnownBug(t, "S9")
-		if first := ask(t, s.clone(s.whole()), draw); first == "" {
-			t.Error("nothing was drawn")
-		} else if first == ask(t, s.clone(s.whole()), draw) {
-			bug.Errorf("two clones drew %s", first)
-		}
-	}
-	inParallel(t, map[string]func(*testing.T){
+		"Ruby that ignores RUBYOPT": func(t *testing.T) {
+			testenv.Tool(t, "ruby")
+			expectDraws(t, must(deploySource(t, "server.rb", rubyWays, "", []string{"ruby", "--disable=gems,rubyopt", "server.rb"})), drawPath)
+		},
 		"the C library's own handle": func(t *testing.T) {
-			differ(t, warmUnruly(t, "pass"), python(`answer = ctypes.CDLL("libc.so.6").rand()`))
+			expectDraws(t, warmUnruly(t, `own = ctypes.CDLL("libc.so.6"); own.srand(1); own.rand()`),
+				pythonsDraws("rand=own.rand(), lrand48=own.lrand48(), fixed=[own.srandom(4), libc.random()][1]"))
 		},
 		"PHP's lcg_value": func(t *testing.T) {
 			source := strings.ReplaceAll(drawingPHP, "mt_rand", "lcg_value")
-			differ(t, must(deploySource(t, "server.php", source, "", []string{testenv.Tool(t, "php"), "server.php"})), drawPath)
+			expectDraws(t, must(deploySource(t, "server.php", source, "", []string{testenv.Tool(t, "php"), "server.php"})), drawPath)
 		},
 	})
 }

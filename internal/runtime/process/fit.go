@@ -44,6 +44,8 @@ type platform struct {
 
 	// Echoes says that the server returned a request's id, so its replicas get the agents for that.
 	Echoes bool `json:",omitempty"`
+	// RunsNode says that Node.js started with the agents, whether or not it returned an id.
+	RunsNode bool `json:",omitempty"`
 
 	// The rest is for clones.
 	CRIU   criu.Version      `json:",omitzero"` // the version that took the checkpoint

@@ -128,9 +128,13 @@ func h2cField(f abi.Field) hpack.HeaderField {
 func (x *h2cTransfer) offer(pool *h2c.Pool) (*http.Response, error) {
 	for s, offers := pool.Reuse(), 1; ; s, offers = nil, offers+1 {
 		if s == nil {
-			conn, err := x.dial(x.deadline)
+			was := x.deadline
+			conn, err := x.connect(&x.terms)
 			if err != nil {
 				return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+			}
+			if x.deadline.After(was) {
+				x.dog.AwaitFunction()
 			}
 			s = pool.Open(conn)
 		}

@@ -17,8 +17,14 @@ import (
 
 // An innerListener is one of a process that stands behind a proxy.
 type innerListener struct {
-	pid     int
+	jail.Descriptor
+	name    string // as /proc has it
 	address unix.Sockaddr
+}
+
+func (l innerListener) isOpen(cell *jail.Cell) bool {
+	name, _ := os.Readlink(cell.Path(fmt.Sprintf("/proc/%d/fd/%d", l.PID, l.Number))) // fails once it is closed
+	return name == l.name
 }
 
 // placeOf names what a listener has in common with the connections that it accepts.
@@ -32,16 +38,9 @@ func placeOf(address unix.Sockaddr) string {
 // innerHandOver connects to each listener behind the port, and names the first at which another
 // process gets the connection. A hook that the proxy passes on would reach only one of those.
 func (in *instance) innerHandOver(ctx context.Context, l listeners) string {
-	var inner []innerListener
 	before := map[string]bool{}
-	in.cell.EachFile(func(d jail.Descriptor, fd int, name string) {
-		before[name] = true
-		if listens, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN); listens > 0 && l.behind[d.PID] {
-			own, _ := unix.Getsockname(fd)
-			inner = append(inner, innerListener{d.PID, own})
-		}
-	})
-	for _, listener := range inner {
+	in.cell.EachFile(func(_ jail.Descriptor, _ int, name string) { before[name] = true })
+	for _, listener := range l.inner {
 		conn, err := in.dialInner(ctx, listener)
 		if err != nil {
 			continue // nor could the proxy
@@ -50,7 +49,7 @@ func (in *instance) innerHandOver(ctx context.Context, l listeners) string {
 		place, handed := placeOf(listener.address), false
 		in.cell.EachFile(func(d jail.Descriptor, fd int, name string) {
 			own, _ := unix.Getsockname(fd)
-			handed = handed || own != nil && !before[name] && d.PID != listener.pid && placeOf(own) == place
+			handed = handed || own != nil && !before[name] && d.PID != listener.PID && placeOf(own) == place
 		})
 		if conn.Close(); handed {
 			return place
@@ -67,7 +66,7 @@ func (in *instance) dialInner(ctx context.Context, listener innerListener) (conn
 	network, address := "tcp", at.String()
 	if local, ok := listener.address.(*unix.SockaddrUnix); ok {
 		if network, address = "unix", local.Name; !strings.HasPrefix(address, "@") {
-			socket, err := in.openSocket(listener.pid, local.Name)
+			socket, err := in.openSocket(listener.PID, local.Name)
 			if err != nil {
 				return nil, err
 			}

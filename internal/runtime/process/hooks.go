@@ -57,7 +57,7 @@ func (in *instance) sendBeforeCheckpoint() error {
 		return in.callHook(c, "before-checkpoint", in.fn.BeforeCheckpoint, http.Header{})
 	}
 	l := in.listeners()
-	if len(l.onPort) <= 1 {
+	if len(l.onPort) <= 1 || l.proxied(in.cell) {
 		return call(in.client)
 	}
 	workers := in.gather(l)
@@ -79,11 +79,17 @@ func (in *instance) afterClone(ctx context.Context, supervised bool) error {
 	if err := in.runCallbacks(ctx, "afterRestore"); err != nil || in.fn.AfterClone == "" {
 		return err
 	}
+	if len(in.cell.PIDs()) > 1 {
+		if l := in.listeners(); l.proxied(in.cell) {
+			in.proxied = &proxiedServer{in: in}
+			return in.proxied.hook(l.inner)
+		}
+	}
 	if !supervised {
 		return in.callAfterClone(in.client)
 	}
 	h := &hookedWorkers{in: in, plain: in.client, calls: map[string]*hookCall{}}
-	in.client.dial = h.dial
+	in.client.workers = h
 	in.awaitRest(ctx, settleTime) // a supervisor may replace workers that seem to it to have hung
 	return forEach(in.gather(in.listeners()), func(p jail.Process, conn jail.Conn) error {
 		_, err := h.ensure(p, conn)
@@ -149,25 +155,29 @@ type hookCall struct {
 }
 
 // dial returns a connection that has been accepted by a worker which has answered the hook.
-func (h *hookedWorkers) dial(deadline time.Time) (connection, error) {
-	for {
-		conn, err := h.in.cell.Dial(h.in.fn.Port, deadline)
+// Hooks move the deadline by the time that they take, up to one timeout in all.
+func (h *hookedWorkers) dial(deadline *time.Time) (connection, error) {
+	for spare := h.in.fn.Timeout; ; {
+		conn, err := h.in.cell.Dial(h.in.fn.Port, *deadline)
 		if err != nil {
 			return nil, err
 		}
-		p, err := h.awaitHolder(conn, deadline)
+		p, err := h.awaitHolder(conn, *deadline)
 		if err != nil {
 			if conn.Close(); errors.Is(err, jail.ErrDropped) {
 				continue
 			}
 			return nil, err
 		}
+		began := time.Now()
 		if unused, err := h.ensure(p, conn); err != nil {
 			fmt.Fprintf(h.in.output, "forktree: in process %d, %v\n", p.PID, err)
 			return nil, err
 		} else if unused {
 			return conn, nil
 		}
+		took := min(time.Since(began), spare)
+		*deadline, spare = deadline.Add(took), spare-took
 	}
 }
 

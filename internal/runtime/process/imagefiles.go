@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +38,7 @@ type savedImage struct {
 	Inodes     map[uint64]warden.Path
 	Copies     [][]warden.Path
 	ReadOnly   []string
+	Writable   []string
 	StopSignal unix.Signal
 
 	index rootfs.Index // once it is mounted
@@ -58,7 +57,7 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 	inodes, copies := planCopies(parent, held, warn)
 	saved := savedImage{
 		Start: c.start, BundleBytes: c.original.Size(), InodeShift: rootfs.InodeShift,
-		Inodes: inodes, Copies: copies, ReadOnly: slices.Sorted(maps.Values(c.volumes)), StopSignal: c.stopSignal,
+		Inodes: inodes, Copies: copies, ReadOnly: c.readOnly, Writable: c.writable, StopSignal: c.stopSignal,
 	}
 	return errors.Join(writeJSON(j.Root, savedImagePath, saved), j.Root.WriteFile(indexPath, c.index, 0o600))
 }

@@ -43,6 +43,7 @@ type instance struct {
 	isNode  atomic.Pointer[bool] // see Probe
 	skips   atomic.Pointer[bool] // see skipsBodies
 	workers workerWatch
+	proxied *proxiedServer // nil unless such a one has had the after-clone hook
 	calls   *egress.Session
 	caller  *calls.Caller // nil if it calls no function
 	missed  atomic.Int64  // requests in a row that it left unanswered
@@ -157,8 +158,17 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 			return answer, fmt.Errorf("%w: replacing a secret's file: %v", runtime.ErrNotStarted, err)
 		}
 	}
+	if waited, err := in.proxied.await(); err != nil {
+		in.Stop()
+		return answer, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+	} else if waited {
+		open.StopClock()
+	}
 	deadline := time.Now().Add(in.fn.Timeout)
 	c := in.client
+	if c.workers != nil {
+		c.excused = func(hook time.Duration) { deadline = deadline.Add(hook); open.StopClock() }
+	}
 	c.kept, c.direct = in.kept, whole && !abi.IsSample(request.Head)
 	c.skims = c.skims && whole && !c.direct
 	killed := in.workers.beforeRequest()

@@ -82,6 +82,7 @@ func environment(fn manifest.Function, c *container, given startSecrets, hostnam
 	// These two would size their heaps by the machine, since they do not see their cgroup.
 	prepend(env, "JAVA_TOOL_OPTIONS", fmt.Sprintf("-XX:MaxRAM=%d -XX:MaxRAMPercentage=70.0", fn.MemoryLimitBytes), " ")
 	prepend(env, "NODE_OPTIONS", nodeOptions(fn.MemoryLimitBytes), " ")
+	env[reseed.HeapVariable] = fmt.Sprint(fn.MemoryLimitBytes >> 20)
 	return env
 }
 

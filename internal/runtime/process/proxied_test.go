@@ -2,66 +2,86 @@ package process_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
-// behindNginx has one server, which answers with how many after_clone hooks it has had, and is started again if it exits.
-func behindNginx(t *testing.T, workers int, beforeCheckpoint string) *subject {
+// behindNginx has one server, which answers with the hooks that it has had, and is started again if it exits.
+func behindNginx(t *testing.T) *subject {
 	const server = `import http.server, os
-hooks = 0
+hooks = ""
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         global hooks
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.path == "/exit": os._exit(1)
-        hooks += self.path == "/after"
-        self.send_response(200); self.end_headers(); self.wfile.write(b"%d" % hooks)
+        if self.path in ("/before", "/after"): hooks += self.path
+        self.send_response(200); self.end_headers(); self.wfile.write(hooks.encode())
     do_POST = do_GET
     def log_message(*_): pass
 http.server.HTTPServer.request_queue_size = 64
 http.server.HTTPServer(("127.0.0.1", 3000), Handler).serve_forever()`
 	fn, artifact := processtest.Unruly(t)
-	fn.BeforeCheckpoint, fn.AfterClone = beforeCheckpoint, "/after"
-	fn.Env = map[string]string{"SERVER": server, "PROXY": fmt.Sprintf("worker_processes %d;"+proxyBeforeIt, workers, "127.0.0.1:3000")}
+	fn.BeforeCheckpoint, fn.AfterClone = "/before", "/after"
+	fn.Env = map[string]string{"SERVER": server, "PROXY": fmt.Sprintf("worker_processes 4;"+proxyBeforeIt, "127.0.0.1:3000")}
 	fn.Command = []string{"sh", "-c", `echo "$PROXY" >/tmp/nginx.conf; while :; do /usr/bin/python3 -c "$SERVER"; done & exec ` +
 		testenv.Tool(t, "nginx") + " -e /dev/null -c /tmp/nginx.conf"}
-	return packaged(t, fn, artifact)
+	return warm(t, fn, artifact)
 }
 
 // The kernel wakes only one of nginx's workers for a connection. A start fails if before_checkpoint misses any.
 func TestHookFindsEachWorkerThatWaitsExclusively(t *testing.T) {
 	t.Parallel()
-	s := behindNginx(t, 12, "/before")
+	fn, artifact := processtest.Unruly(t)
+	fn.BeforeCheckpoint, fn.AfterClone = "/before", "/after"
+	fn.Env["ALONE"] = "worker_processes 12;" + strings.Replace(proxyBeforeIt, "proxy_pass http://%s", "return 200", 1)
+	fn.Command = []string{"sh", "-c", `echo "$ALONE" >/tmp/nginx.conf; exec ` + testenv.Tool(t, "nginx") + " -e /dev/null -c /tmp/nginx.conf"}
+	s := packaged(t, fn, artifact)
 	for range 12 {
 		s.replica(s.whole()).Kill()
 	}
 }
 
-func TestServerBehindAProxysWorkersGetsItsHookOnce(t *testing.T) {
+func TestServerBehindAProxyGetsEachHookOnceAlsoAfterARestart(t *testing.T) {
 	t.Parallel()
-	s, bug := behindNginx(t, 4, ""), testenv.KnownBug(t, "J1024")
-	if hooks := ask(t, s.replica(s.whole()), request("GET", "/", "")); hooks != "1" {
-		bug.Errorf("it had %s hooks", hooks)
+	s := behindNginx(t)
+	for _, in := range []runtime.Instance{s.replica(s.whole()), s.clone(s.whole())} {
+		if hooks := ask(t, in, request("GET", "/", "")); hooks != "/before/after" {
+			t.Errorf("it had the hooks %q", hooks)
+		}
+		for range 2 {
+			must(in.Invoke(t.Context(), nil, request("GET", "/exit", "")))
+			if hooks := ask(t, in, request("GET", "/", "")); hooks != "/after" {
+				t.Errorf("after a restart it serves with the hooks %q", hooks)
+			}
+		}
 	}
 }
 
-func TestServerThatRestartsBehindAProxyGetsItsHook(t *testing.T) {
+func TestLateWorkersHookIsNoPartOfARequestsTimeout(t *testing.T) {
 	t.Parallel()
-	s, bug := behindNginx(t, 1, ""), testenv.KnownBug(t, "J1023")
+	const server = `import http.server, os, time
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        time.sleep(3.2 * (late and self.path in ("/after", "/order")))
+        self.send_response(200); self.send_header("Content-Length", "0"); self.end_headers()
+        if self.path == "/exit": os._exit(0)
+    do_POST = do_GET
+    def log_message(*_): pass
+listening, late = http.server.HTTPServer(("127.0.0.1", 8080), Handler), False
+while os.fork(): os.wait(); late = True
+listening.serve_forever()`
+	fn, artifact := processtest.Unruly(t)
+	fn.Deadline, fn.Timeout = 6*time.Second, 6*time.Second
+	fn.AfterClone, fn.Command = "/after", []string{"/usr/bin/python3", "-c", server}
+	s := packaged(t, fn, artifact)
 	in := s.replica(s.whole())
-	must(in.Invoke(t.Context(), nil, request("GET", "/exit", "")))
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
-		if answer := must(abi.ParseResponse(must(in.Invoke(t.Context(), nil, request("GET", "/", ""))))); answer.Status == 200 {
-			if string(answer.Body) != "1" {
-				bug.Errorf("it serves after %s hooks", answer.Body)
-			}
-			return
-		}
-	}
-	t.Fatal("the server was not started again")
+	ask(t, in, request("GET", "/exit", ""))
+	ask(t, in, request("GET", "/order", ""))
 }

@@ -28,7 +28,7 @@ func isWithin(name string, folders ...string) bool {
 }
 
 // makeVolumes makes those that the image has no folder for, as container runtimes do. It
-// returns the real paths of those that are not scratch, by the image's names.
+// returns the real paths of all that lie in the image's files, by its names for them.
 func makeVolumes(tree *rootfs.Tree, config v1.Config) (map[string]string, error) {
 	volumes := map[string]string{}
 	for declared := range config.Volumes {
@@ -42,7 +42,7 @@ func makeVolumes(tree *rootfs.Tree, config v1.Config) (map[string]string, error)
 		if err != nil {
 			return nil, fmt.Errorf("making the Volume %s: %w", name, err)
 		}
-		if !isWithin(name, alwaysScratch...) && !isWithin(real, warden.ImageMounts...) {
+		if !isWithin(real, warden.ImageMounts...) {
 			volumes[name] = real
 		}
 	}
@@ -51,21 +51,45 @@ func makeVolumes(tree *rootfs.Tree, config v1.Config) (map[string]string, error)
 
 // checkVolumesStayed keeps a warden from following a link that the server has put in a Volume's place.
 func (c *container) checkVolumesStayed(tree *rootfs.Tree) error {
+	moved := func(was string) bool {
+		now, err := tree.RealPath(was)
+		return err != nil || now != was
+	}
 	for name, was := range c.volumes {
-		if now, err := tree.RealPath(was); err != nil || now != was {
+		if slices.Contains(c.readOnly, was) && moved(was) {
 			return fmt.Errorf("the server has removed or replaced the image's Volume %s; leave the folder itself in place, as a container must", name)
 		}
 	}
+	c.writable = slices.DeleteFunc(c.writable, moved)
 	return nil
 }
 
-// lastingVolumes returns the real paths of those that the manifest does not call scratch either. It may be called on nil.
-func (c *container) lastingVolumes(fn manifest.Function) (paths []string) {
-	for _, name := range c.lastingNames(fn) {
-		paths = append(paths, c.volumes[name])
+// volumeMounts returns the real paths of those that are not scratch, and of the scratch ones inside these. It may be called on nil.
+func (c *container) volumeMounts(fn manifest.Function) (readOnly, writable []string) {
+	if c == nil {
+		return nil, nil
 	}
-	slices.Sort(paths) // a folder before what it holds
-	return slices.Compact(paths)
+	for _, name := range c.lastingNames(fn) {
+		readOnly = append(readOnly, c.volumes[name])
+	}
+	for _, real := range c.volumes {
+		if !slices.Contains(readOnly, real) && isWithin(real, readOnly...) {
+			writable = append(writable, real)
+		}
+	}
+	slices.Sort(readOnly)
+	slices.Sort(writable)
+	return slices.Compact(readOnly), slices.Compact(writable)
+}
+
+// volumeOf returns the real path of the innermost that holds a file, or "".
+func (c *container) volumeOf(file string) (innermost string) {
+	for _, real := range c.volumes {
+		if isWithin(file, real) && len(real) > len(innermost) {
+			innermost = real
+		}
+	}
+	return innermost
 }
 
 func (c *container) lastingNames(fn manifest.Function) []string {
@@ -73,7 +97,7 @@ func (c *container) lastingNames(fn manifest.Function) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.volumes)), func(name string) bool {
-		return slices.ContainsFunc(fn.ScratchVolumes, func(scratch string) bool { return path.Clean(scratch) == name })
+		return isWithin(name, alwaysScratch...) || slices.ContainsFunc(fn.ScratchVolumes, func(scratch string) bool { return path.Clean(scratch) == name })
 	})
 }
 
@@ -82,7 +106,7 @@ func (c *container) judgeVolumes(fn manifest.Function, written []string, warn fu
 	names := c.lastingNames(fn)
 	for _, name := range names {
 		for _, file := range written {
-			if isWithin(file, c.volumes[name]) && !isWithin(file, warden.ImageMounts...) {
+			if c.volumeOf(file) == c.volumes[name] && !isWithin(file, warden.ImageMounts...) {
 				return fmt.Errorf("the server writes to %s, in the image's Volume %s. %s", file, name, volumeAdvice(fn, name))
 			}
 		}
@@ -103,13 +127,12 @@ func (c *container) judgeFiles(fn manifest.Function, written []string, warn func
 	return err
 }
 
-// judgeVolumes also takes the scratch ones off the list that the snapshot will have.
+// judgeVolumes also notes the mounts that clones will have.
 func (w *warmup) judgeVolumes(written []string) error {
 	if w.container == nil {
 		return nil
 	}
-	lasting := w.container.lastingNames(w.fn)
-	maps.DeleteFunc(w.container.volumes, func(name, _ string) bool { return !slices.Contains(lasting, name) })
+	w.container.readOnly, w.container.writable = w.container.volumeMounts(w.fn)
 	return w.container.judgeVolumes(w.fn, written, w.warn)
 }
 

@@ -27,6 +27,7 @@ const (
 type listeners struct {
 	onPort   map[int][]string // by process, the names of those on the manifest's port
 	behind   map[int]bool     // the processes that have only others
+	inner    []innerListener  // those of these processes
 	deferred bool             // one on the port has TCP_DEFER_ACCEPT
 }
 
@@ -37,13 +38,14 @@ func (in *instance) listeners() listeners {
 			return
 		}
 		if own, _ := unix.Getsockname(fd); int(jail.AddressOf(own).Port()) != in.fn.Port {
-			l.behind[d.PID] = true
+			l.behind[d.PID], l.inner = true, append(l.inner, innerListener{d, name, own})
 			return
 		}
 		seconds, _ := unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_DEFER_ACCEPT)
 		l.onPort[d.PID], l.deferred = append(l.onPort[d.PID], name), l.deferred || seconds > 0
 	})
 	maps.DeleteFunc(l.behind, func(pid int, _ bool) bool { return l.onPort[pid] != nil })
+	l.inner = slices.DeleteFunc(l.inner, func(i innerListener) bool { return !l.behind[i.PID] })
 	return l
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path"
 	"slices"
@@ -38,24 +37,55 @@ func ageOf(root *os.Root) (time.Duration, error) {
 // ageImages fills a new folder with the checkpoint's images as they would be at that age.
 func ageImages(root *os.Root, folder string, timed []string, age time.Duration) error {
 	all, err := fs.ReadDir(root.FS(), Images)
-	err = errors.Join(err, root.Mkdir(folder, 0o700))
 	s := splitter{root: root}
+	aged, ageErr := s.aged(append([]string{clocksImage}, timed...), age)
+	if err := errors.Join(err, ageErr, root.Mkdir(folder, 0o700)); err != nil {
+		return err
+	}
 	for _, entry := range all {
 		name := entry.Name()
-		if err != nil {
-			break
-		}
-		if name != clocksImage && !slices.Contains(timed, name) {
-			err = root.Link(path.Join(Images, name), path.Join(folder, name))
-			continue
-		}
-		var image *crit.CriuImage
-		if image, err = s.decode(name, entryOf(name)); err == nil {
-			advance(image, age)
+		if image := aged[name]; image != nil {
 			err = s.rewrite(path.Join(folder, name), func(f *os.File) error { return crit.New(nil, f, "", false, false).Encode(image) })
+		} else {
+			err = root.Link(path.Join(Images, name), path.Join(folder, name))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+// aged returns those images at an age, and those of the threads that their timers have signalled by then.
+func (s *splitter) aged(names []string, age time.Duration) (map[string]*crit.CriuImage, error) {
+	images := map[string]*crit.CriuImage{}
+	load := func(name string) (err error) {
+		if images[name] == nil {
+			images[name], err = s.decode(name, entryOf(name))
+		}
+		return err
+	}
+	for _, name := range names {
+		if err := load(name); err != nil {
+			return nil, err
+		}
+		_, ticks := advance(images[name], age)
+		for _, t := range ticks {
+			receiver := name
+			if t.thread != 0 {
+				receiver = fmt.Sprintf("core-%d.img", t.thread)
+			}
+			if err := load(receiver); err != nil {
+				return nil, err
+			}
+			if e := images[receiver].Entries[0].Message.(*core.CoreEntry); t.thread != 0 {
+				e.ThreadCore.SignalsP = t.addTo(e.ThreadCore.SignalsP)
+			} else {
+				e.Tc.SignalsS = t.addTo(e.Tc.SignalsS)
+			}
+		}
+	}
+	return images, nil
 }
 
 func entryOf(name string) proto.Message {
@@ -69,14 +99,7 @@ func entryOf(name string) proto.Message {
 }
 
 // advance lets time pass in an image, and reports whether any timer is set there.
-func advance(image *crit.CriuImage, by time.Duration) (timed bool) {
-	// A timer with nothing left is off, so one that is overdue keeps the least.
-	countDown := func(seconds, parts *uint64, part time.Duration) {
-		if left := time.Duration(*seconds)*time.Second + time.Duration(*parts)*part; left > 0 {
-			left, timed = max(left-by, part), true
-			*seconds, *parts = uint64(left/time.Second), uint64(left%time.Second/part)
-		}
-	}
+func advance(image *crit.CriuImage, by time.Duration) (timed bool, ticks []tick) {
 	for _, entry := range image.Entries {
 		switch e := entry.Message.(type) {
 		case *timens.TimensEntry:
@@ -87,19 +110,10 @@ func advance(image *crit.CriuImage, by time.Duration) (timed bool) {
 		case *fdinfo.FileEntry:
 			timed = e.Tfd != nil && advanceTimerfd(e.Tfd, by) || timed
 		case *core.CoreEntry:
-			if t := e.GetTc().GetTimers().GetReal(); t != nil {
-				if countDown(t.Vsec, t.Vusec, time.Microsecond); *t.Vsec+*t.Vusec > 0 && *t.Isec+*t.Iusec == 0 {
-					*t.Isec = math.MaxInt32 // CRIU 3.17 restores only an alarm that repeats
-				}
-			}
-			for _, t := range e.GetTc().GetTimers().GetPosix() {
-				if clock := int32(t.GetClockId()); clock == unix.CLOCK_REALTIME || clock == unix.CLOCK_MONOTONIC || clock == unix.CLOCK_BOOTTIME {
-					countDown(t.Vsec, t.Vnsec, time.Nanosecond)
-				}
-			}
+			return advanceAlarms(e.GetTc().GetTimers(), by) // it is the only entry
 		}
 	}
-	return timed
+	return timed, nil
 }
 
 // prepareTimers returns the images that have timers set, and interrupts the waits
@@ -115,7 +129,7 @@ func (s *splitter) prepareTimers() (timed []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if advance(image, 0) {
+		if isSet, _ := advance(image, 0); isSet {
 			timed = append(timed, name)
 		}
 		thread, _ := image.Entries[0].Message.(*core.CoreEntry)
@@ -130,7 +144,6 @@ func (s *splitter) prepareTimers() (timed []string, err error) {
 
 // silenceOrphanedTimers takes the images of all threads. The kernel would refuse to make a timer for one that has ended.
 func silenceOrphanedTimers(process *core.CoreEntry, threads []string) (changed bool) {
-	const notifyNone, notifyThread = 1, 4 // SIGEV_NONE and SIGEV_THREAD_ID
 	for _, t := range process.GetTc().GetTimers().GetPosix() {
 		if t.GetItSigevNotify()&notifyThread != 0 && !slices.Contains(threads, path.Join(Images, fmt.Sprintf("core-%d.img", t.GetNotifyThreadId()))) {
 			*t.ItSigevNotify, t.NotifyThreadId, changed = notifyNone, nil, true

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forktree/forktree/internal/memory/image/pager"
+	"github.com/forktree/forktree/internal/runtime/process/criu/inotify"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -45,6 +46,8 @@ type Checkpoint struct {
 	Timed     []string       // the images in which a timer of the kernel's is set
 	Sleeps    []Sleep
 	Holdings  map[int][]holding // by process
+	Datagrams []Datagram
+	Inotify   []inotify.Queue
 }
 
 // ErrNothingLazy is chance: CRIU 3.17 takes all of a process's pages for stack
@@ -118,7 +121,13 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if c.Options, err = readUnsaved(cell, c.Loops); err != nil {
 		return c, err
 	}
+	if c.Datagrams, err = readDatagrams(cell); err != nil {
+		return c, err
+	}
 	s := splitter{root: j.Root, memory: memory, room: room}
+	if c.Inotify, err = s.inotifyQueues(cell); err != nil {
+		return c, err
+	}
 	processes, err := s.decode("pstree.img", &pstree.PstreeEntry{})
 	if err != nil {
 		return c, err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/memory/image/pager"
+	"github.com/forktree/forktree/internal/runtime/process/criu/inotify"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -64,6 +65,9 @@ func (t *Tool) Restore(ctx context.Context, r *Restoration) (pid int, err error)
 		return 0, err
 	}
 	if err := setOptions(r.Cell, r.Options); err != nil {
+		return 0, err
+	}
+	if err := errors.Join(resendDatagrams(r.Cell, r.Datagrams), inotify.Replay(r.Cell, r.Inotify)); err != nil {
 		return 0, err
 	}
 	return pid, retakeLocks(r.Cell, r.Locks)

@@ -53,6 +53,20 @@ func Routes(allowed []string) (routes []Route) {
 	return routes
 }
 
+// Elsewhere returns the addresses that stand for other machines in a function's network.
+func Elsewhere(allowed []string) []netip.Prefix {
+	var all []netip.Prefix
+	for _, network := range []byte{namedNet, wildcardNet} {
+		all = append(all, netip.PrefixFrom(netip.AddrFrom4([4]byte{127, network}), 16))
+	}
+	for _, route := range Routes(allowed) {
+		if addr := route.Inside.Addr(); !addr.IsLoopback() {
+			all = append(all, netip.PrefixFrom(addr, addr.BitLen()))
+		}
+	}
+	return all
+}
+
 // portsOf returns the ports of a host that allow_hosts opens, by name or by a wildcard.
 func portsOf(allowed []string, host string) (ports []uint16) {
 	for _, pattern := range allowed {

@@ -19,9 +19,24 @@ func (c *Cell) AddRoute(addr netip.Addr) error {
 	return c.InNetwork(func() error { return addRoute(addr) })
 }
 
+// CallFromOwnAddress has the server's sockets to some hosts show the address from SetAddress. The kernel would choose the host's, or 127.0.0.1.
+func (c *Cell) CallFromOwnAddress(hosts []netip.Prefix) error {
+	return c.InNetwork(func() (err error) {
+		for _, to := range hosts {
+			err = errors.Join(err, setRoute(to, c.address))
+		}
+		return err
+	})
+}
+
 // addRoute takes a route and not an interface's address, which programs would take for
 // their own and make ids from, the same in every instance.
 func addRoute(addr netip.Addr) error {
+	return setRoute(netip.PrefixFrom(addr, addr.BitLen()), netip.IPv4Unspecified())
+}
+
+func setRoute(to netip.Prefix, from netip.Addr) error {
+	addr := to.Addr()
 	if !addr.Is4() {
 		return unix.EAFNOSUPPORT
 	}
@@ -39,12 +54,16 @@ func addRoute(addr netip.Addr) error {
 		Destination [4]byte
 		By          unix.RtAttr
 		Interface   uint32
+		From        unix.RtAttr
+		Source      [4]byte
 	}{
-		Route: unix.RtMsg{Family: unix.AF_INET, Dst_len: 32, Table: unix.RT_TABLE_LOCAL, Protocol: unix.RTPROT_STATIC, Scope: unix.RT_SCOPE_HOST, Type: unix.RTN_LOCAL},
+		Route: unix.RtMsg{Family: unix.AF_INET, Dst_len: uint8(to.Bits()), Table: unix.RT_TABLE_LOCAL, Protocol: unix.RTPROT_STATIC, Scope: unix.RT_SCOPE_HOST, Type: unix.RTN_LOCAL},
 		To:    unix.RtAttr{Len: attributeBytes, Type: unix.RTA_DST}, Destination: addr.As4(),
 		By: unix.RtAttr{Len: attributeBytes, Type: unix.RTA_OIF}, Interface: loopbackIndex,
+		From: unix.RtAttr{Len: attributeBytes, Type: unix.RTA_PREFSRC}, Source: from.As4(),
 	}
-	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.RTM_NEWROUTE, Flags: unix.NLM_F_REQUEST | unix.NLM_F_CREATE | unix.NLM_F_ACK}
+	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.RTM_NEWROUTE}
+	request.Header.Flags = unix.NLM_F_REQUEST | unix.NLM_F_CREATE | unix.NLM_F_REPLACE | unix.NLM_F_ACK
 	var reply struct {
 		Header unix.NlMsghdr
 		Error  int32

@@ -63,7 +63,7 @@ func mountImage(order Order) ([]*volume, error) {
 	if err := copyUp(order.Copies); err != nil {
 		return nil, fmt.Errorf("copying the files that the server has written: %w", err)
 	}
-	volumes, err := mountVolumes(order.ReadOnly)
+	volumes, err := mountVolumes(order.ReadOnly, order.Writable)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package warden
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,11 +14,14 @@ type volume struct {
 	mount *os.File // the server may have moved a folder above it since
 }
 
-// mountVolumes must come before any of the server's processes runs.
-func mountVolumes(names []string) (volumes []*volume, err error) {
-	for _, name := range names {
+// mountVolumes must come before any of the server's processes runs. It returns those that are to be sealed.
+func mountVolumes(readOnly, writable []string) (volumes []*volume, err error) {
+	for _, name := range slices.Sorted(slices.Values(slices.Concat(readOnly, writable))) { // a folder before what it holds
 		if err := unix.Mount(ImageRoot+name, ImageRoot+name, "", unix.MS_BIND, ""); err != nil {
 			return nil, fmt.Errorf("mounting the image's Volume %s: %w", name, err)
+		}
+		if slices.Contains(writable, name) {
+			continue
 		}
 		mount, err := os.Open(ImageRoot + name)
 		if err != nil {

@@ -76,6 +76,7 @@ type Order struct {
 	Inodes     map[uint64]Path // files of an image that must have these inode numbers
 	Copies     [][]Path        // files of an image that the cell must have its own of, each with all its names
 	ReadOnly   []string        // folders of an image that the server may not write in; no link leads to them
+	Writable   []string        // folders within those that it may write in all the same; likewise
 	StopSignal unix.Signal     // that Terminate sends in place of SIGTERM; taken from the first order
 
 	Notes map[string]string // for the agents of package reseed, by name

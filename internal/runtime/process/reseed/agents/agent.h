@@ -11,3 +11,15 @@ HIDDEN int is_clone(void);
 
 // Takes a clock and the time that the kernel has just read from it; see usage.c.
 HIDDEN void carry_cpu_clock(int clock, long *time, int cloned);
+
+// Seeds PHP's generators anew, at the first call in a clone of PHP.
+HIDDEN void renew_php(void);
+
+// Gives search the writable memory of the program or library that has an address, until it finds something.
+HIDDEN void *search_variables(const void *code, void *(*search)(void *start, unsigned long size));
+
+// Has the C library's own table of symbols lead to this library's function of a name, in place of theirs.
+HIDDEN void stand_before(const char *name, const void *theirs);
+
+// Reports whether the process will be in a snapshot.
+HIDDEN int is_parent(void);

@@ -4,7 +4,7 @@
 set -eu
 cd "$(dirname "$0")"
 
-sources="preload.c clone.c crac.c devices.c rand.c sleeps.c usage.c"
+sources="preload.c clone.c crac.c devices.c objects.c php.c rand.c rubyopt.c sleeps.c usage.c"
 for target in amd64:x86_64 arm64:aarch64; do
 	atomics=
 	[ "${target%:*}" = amd64 ] || atomics=-mno-outline-atomics # the others are in a library

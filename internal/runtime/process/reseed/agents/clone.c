@@ -2,7 +2,6 @@
 // no agent, asks for the time or accepts a connection before it serves, and so is seeded anew there.
 #include <errno.h>
 #include <linux/fcntl.h>
-#include <stdint.h>
 #include <sys/syscall.h>
 
 #include "agent.h"
@@ -18,9 +17,6 @@ WEAK void *dlsym(void *handle, const char *name);
 static int (*next_clock_gettime)(int, long *), (*next_gettimeofday)(long *, void *);
 static int (*next_accept)(int, void *, void *), (*next_accept4)(int, void *, void *, int);
 
-WEAK void php_mt_srand(uint32_t seed);
-WEAK void tsrm_get_ls_cache(void); // only where each thread has its own PHP
-
 // A fork wipes this as a clone does, so only the file tells them apart. It is null outside the parent.
 enum { WIPED, LOOKING, IN_PARENT };
 static volatile int *state;
@@ -31,6 +27,9 @@ static int in_parent(void)
 	errno = before;
 	return found;
 }
+
+// No server runs as root. CRIU does, and loads this library too.
+int is_parent(void) { return syscall(SYS_getuid) != 0 && in_parent(); }
 
 int is_clone(void)
 {
@@ -45,17 +44,6 @@ int is_clone(void)
 	return cloned;
 }
 
-static void renew_php(void)
-{
-	static int done;
-	uint32_t seed;
-	if (!php_mt_srand || tsrm_get_ls_cache || done || !is_clone() || syscall(SYS_gettid) != syscall(SYS_getpid))
-		return;
-	done = 1;
-	if (syscall(SYS_getrandom, &seed, sizeof seed, 0) == sizeof seed)
-		php_mt_srand(seed);
-}
-
 __attribute__((constructor)) static void start(void)
 {
 	if (dlsym) {
@@ -64,8 +52,7 @@ __attribute__((constructor)) static void start(void)
 		next_accept = dlsym(RTLD_NEXT, "accept");
 		next_accept4 = dlsym(RTLD_NEXT, "accept4");
 	}
-	// No server runs as root. CRIU does, and loads this library too.
-	if (syscall(SYS_getuid) != 0 && in_parent())
+	if (is_parent())
 		state = wiped_page();
 }
 

@@ -61,10 +61,12 @@ function takeFromEarlierRequest(socket, request) {
   if (earlier && socket[direct]) earlier.socket = new Proxy(socket, spent);
 }
 
-// What a server starts may not be allowed to read this file.
+// What a server starts may not be allowed to read this file, or the one beside it.
 let inherited = true;
 function leaveChildrenAlone() {
-  if (inherited && process.env.NODE_OPTIONS) process.env.NODE_OPTIONS = process.env.NODE_OPTIONS.replace(`--require ${__filename}`, '');
+  if (inherited && process.env.NODE_OPTIONS) {
+    process.env.NODE_OPTIONS = process.env.NODE_OPTIONS.replace(`--require ${__filename}`, '').replace(`--require ${__dirname}/heaps.cjs`, '');
+  }
   inherited = false;
 }
 

@@ -3,6 +3,7 @@
 'use strict';
 if (!process.versions.bun && !process.versions.deno) {
   require('./echo.cjs');
+  require('./heaps.cjs');
   try {
     require('./generators.cjs');
   } catch (error) {

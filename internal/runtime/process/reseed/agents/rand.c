@@ -21,7 +21,22 @@ static void *find(const char *name)
 	return dlsym ? dlsym(RTLD_NEXT, name) : __libc_dlsym(__libc_dlopen_mode("libc.so.6", RTLD_LAZY | RTLD_NOLOAD), name);
 }
 
-#define NEXT(name) ({ static __typeof__(name) *volatile next; next ?: (next = find(#name)); })
+#define FUNCTIONS(each) \
+	each(rand) each(random) each(drand48) each(lrand48) each(mrand48) each(srand) each(srandom) each(srand48) each(seed48) \
+	each(lcong48) each(initstate) each(setstate) each(rand_r) each(erand48) each(nrand48) each(jrand48)
+
+#define DECLARE(name) static __typeof__(name) *volatile next_##name;
+FUNCTIONS(DECLARE)
+#define NEXT(name) ({ if (!next_##name) next_##name = find(#name); next_##name; })
+
+// Foreign-function interfaces look a name up in the C library itself, and so pass a preloaded library by.
+#define STAND_BEFORE(name) stand_before(#name, NEXT(name));
+__attribute__((constructor)) static void cover_lookups(void)
+{
+	if ((dlsym || __libc_dlsym) && is_parent()) {
+		FUNCTIONS(STAND_BEFORE)
+	}
+}
 
 // In glibc, rand is random.
 enum generator { RANDOM, RAND48, MUSLS_RAND, GENERATORS };
