@@ -42,7 +42,14 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 			return cmp.Or(spec.Hold(in.gone), t.secrets.rotate(r.secrets))
 		}
 	}
-	if err := in.start(ctx, t, b); err != nil {
+	b.overdue = guardCalls(spec, &b.tap)
+	judgeReloads := followReloads(spec, &b.tap)
+	err = in.start(ctx, t, b)
+	if stale := judgeReloads(); err == nil && stale != nil {
+		err = stale
+		in.letFinish() // its hook may have taken work
+	}
+	if err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
 	go in.watch(img, newBudget(spec, t.platform))
@@ -74,6 +81,7 @@ type birth struct {
 	trace   *snapshot.Manifest // if the clone is to show what it touches
 	premaps bool               // see Pager.Premap
 	hold    func() error       // see runtime.CloneSpec
+	overdue *overdueCalls
 
 	tap          egress.Tap
 	ahead        time.Duration // its monotonic clocks show that much more than the snapshot's age
@@ -95,6 +103,9 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	if reconnects := t.platform.Reconnects; len(reconnects) > 0 { // calls might fail meanwhile
 		in.awaitConnections(ctx, reconnects, longestPause)
 		in.awaitRest(ctx, longestPause) // for the handshakes
+	}
+	if err := b.overdue.judge(ctx, in); err != nil {
+		return err
 	}
 	err := in.afterClone(ctx, supervised)
 	if err == nil {

@@ -186,7 +186,17 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	if in.ahead != nil {
 		ctx, spec.Hold = in.ahead.ctx, p.holdSpare(in.ahead, img, &unpin)
 	}
+	spec.MustDeclare, spec.MustReload = true, true
 	process, err := start(ctx, spec)
+	if wantsStandIn(err) && ctx.Err() == nil {
+		tries = coldSampleTries
+		ctx, cancel = context.WithTimeout(p.ctx, instances.StartLimit+fn.WarmupTimeout)
+		defer cancel()
+		p.mu.Lock()
+		in.cancelStart = cancel
+		p.mu.Unlock()
+		process, err = p.standIn(ctx, in, spec, err)
+	}
 	if err != nil {
 		p.end(in, err)
 		return

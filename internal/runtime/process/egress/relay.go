@@ -95,6 +95,8 @@ type Tap struct {
 	Copy func(target string, sent []byte)
 	// HoldBack has each connection refused after holdTime, and no host dialled.
 	HoldBack bool
+	// Withholds has that done to the connections for which it returns true.
+	Withholds func(target string) bool
 }
 
 // holdTime lets a server's other timers make their calls before it learns that the first has failed, which may end it.
@@ -199,6 +201,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		dials++
 		open++
 		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target()}
+		withheld := s.config.Tap.HoldBack || s.config.Tap.Withholds != nil && s.config.Tap.Withholds(c.target)
 		c.said = s.config.Tap.Reads.Follow(c.target)
 		if isCall {
 			c.callee, c.caller = callee, s.config.Caller
@@ -206,7 +209,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		c.limited = !isCall && s.relay.Permits != nil && outbound.LimitOf(s.config.Limits, c.target) > 0
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
-			s.serve(c, g, first, route.Target())
+			s.serve(c, g, first, route.Target(), withheld)
 			c.said.End()
 			c.close()
 			s.mu.Lock()
@@ -247,8 +250,8 @@ func (s *Session) note(target string, outcome reads.Outcome) {
 	}
 }
 
-func (s *Session) serve(c *connection, g *gate, first syn, target string) {
-	if s.config.Tap.HoldBack {
+func (s *Session) serve(c *connection, g *gate, first syn, target string, withheld bool) {
+	if withheld {
 		time.Sleep(holdTime)
 		g.refuse(first)
 		return
