@@ -1,13 +1,14 @@
 // forktree gives Node.js its default heap by --max-old-space-size, and V8 lets that flag win over a worker's resourceLimits.
 // So the flag is withdrawn for the first worker that has a limit of its own. Other workers get the default as theirs.
 'use strict';
-const threads = require('worker_threads');
+const { syncBuiltinESMExports } = require('module'); // since Node.js 12
 
 // forktree's comes first. If the program gives the flag too, that wins, as it does elsewhere.
 const flags = `${process.env.NODE_OPTIONS} ${process.execArgv.join(' ')}`.match(/--max[-_]old[-_]space[-_]size\S*/g);
 const megabytes = Number(process.env.FORKTREE_NODE_HEAP_MB);
 
-if (String(flags) === `--max-old-space-size=${megabytes}` && !process.versions.bun && !process.versions.deno) {
+if (String(flags) === `--max-old-space-size=${megabytes}` && syncBuiltinESMExports && !process.versions.bun && !process.versions.deno) {
+  const threads = require('worker_threads');
   threads.Worker = new Proxy(threads.Worker, {
     construct(Worker, [file, options = {}], target) {
       const limits = options.resourceLimits;
@@ -18,5 +19,5 @@ if (String(flags) === `--max-old-space-size=${megabytes}` && !process.versions.b
       return Reflect.construct(Worker, [file, { __proto__: options, resourceLimits: { ...limits, maxOldGenerationSizeMb } }], target);
     },
   });
-  require('module').syncBuiltinESMExports();
+  syncBuiltinESMExports();
 }
