@@ -73,3 +73,14 @@ func TestSocketToAHostShowsTheInstancesOwnAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestServerThatMayCallHostsReachesItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, `own = socket.create_server(("0.0.0.0", 7000))`, "10.1.2.3:5432", "10.3.2.1:5432", "db.example:5432")
+	for _, in := range []runtime.Instance{s.clone(s.whole()), s.replica(s.whole())} {
+		const refused = "OSError 111" // within the instance's network, since that port is not allowed
+		for host, want := range map[string]string{ask(t, in, python(ownAddresses)): "", "10.1.2.3": refused, "10.3.2.1": refused, "db.example": refused} {
+			expect(t, in, `socket.create_connection(("`+host+`", 7000)).close()`, want)
+		}
+	}
+}

@@ -101,7 +101,7 @@ func (s *Session) openRoute(at netip.AddrPort) (*gate, error) {
 		return openGate(at, at)
 	}
 	if s.steering == nil {
-		steering, err := newSteering()
+		steering, err := newSteering(Routes(s.config.Allowed))
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +21,7 @@ import (
 // maxSteered bounds an instance's routes.
 const maxSteered = 4096
 
-// isSteered is false for the addresses at which a server does mean itself. The program asks the same.
+// isSteered takes a route's address, and is false for those at which a server does mean itself.
 func isSteered(addr netip.Addr) bool {
 	bytes := addr.As4()
 	return bytes[0] != 127 || bytes[1] == namedNet || bytes[1] == wildcardNet
@@ -42,7 +43,7 @@ type steeringKey struct {
 
 // Check reports whether this machine can steer connections. It attaches the program to no network.
 func Check() error {
-	s, program, err := loadSteering()
+	s, program, err := loadSteering(nil)
 	if err != nil {
 		return err
 	}
@@ -51,8 +52,8 @@ func Check() error {
 }
 
 // newSteering must run in the function's network.
-func newSteering() (*steering, error) {
-	s, program, err := loadSteering()
+func newSteering(routes []Route) (*steering, error) {
+	s, program, err := loadSteering(routes)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +70,7 @@ func newSteering() (*steering, error) {
 	return s, nil
 }
 
-func loadSteering() (_ *steering, program *os.File, err error) {
+func loadSteering(routes []Route) (_ *steering, program *os.File, err error) {
 	s := &steering{}
 	defer func() {
 		if err != nil {
@@ -81,7 +82,7 @@ func loadSteering() (_ *steering, program *os.File, err error) {
 	if s.table, err = bpfObject(unix.BPF_MAP_CREATE, &table); err != nil {
 		return nil, nil, err
 	}
-	code, license := steeringProgram(int32(s.table.Fd())), []byte("Apache-2.0\x00")
+	code, license := steeringProgram(int32(s.table.Fd()), routes), []byte("Apache-2.0\x00")
 	program, err = bpfObject(unix.BPF_PROG_LOAD, &struct {
 		Type, Length  uint32
 		Code, License unsafe.Pointer
@@ -140,7 +141,7 @@ type instruction struct {
 	value           int32
 }
 
-func steeringProgram(table int32) []instruction {
+func steeringProgram(table int32, routes []Route) []instruction {
 	const (
 		r0, r1, r2, r3, lookup, socket, stack = 0, 1, 2, 3, 6, 7, 10 // registers
 		family, protocol, address, port       = 8, 12, 40, 60        // offsets into bpf_sk_lookup
@@ -161,13 +162,24 @@ func steeringProgram(table int32) []instruction {
 	}
 	call := func(function int32) instruction { return op(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, function) }
 	exit := op(unix.BPF_JMP|unix.BPF_EXIT, 0, 0, 0, 0)
-	return []instruction{
+	begin := []instruction{
 		move(lookup, r1),
-		// Leave alone all but TCP over IPv4, to an address that is steered.
+		// Leave alone all but TCP over IPv4.
 		load(unix.BPF_W, family), skipIf(r2, unix.BPF_JEQ, unix.AF_INET, 2), set(r0, pass), exit,
 		load(unix.BPF_W, protocol), skipIf(r2, unix.BPF_JEQ, unix.IPPROTO_TCP, 2), set(r0, pass), exit,
-		load(unix.BPF_B, address), skipIf(r2, unix.BPF_JNE, 127, 5),
+		load(unix.BPF_W, address),
+	}
+	// Leave alone an address that is no host's, such as the instance's own. Each match skips the rest of these.
+	choose := []instruction{
+		load(unix.BPF_B, address), skipIf(r2, unix.BPF_JNE, 127, 3),
 		load(unix.BPF_B, address+1), skipIf(r2, unix.BPF_JEQ, namedNet, 3), skipIf(r2, unix.BPF_JEQ, wildcardNet, 2), set(r0, pass), exit,
+	}
+	for _, route := range routes {
+		if host := route.Inside.Addr(); !host.IsLoopback() {
+			choose = slices.Insert(choose, 0, op(unix.BPF_JMP32|unix.BPF_JEQ, r2, 0, int16(len(choose)), int32(binary.NativeEndian.Uint32(host.AsSlice()))))
+		}
+	}
+	return slices.Concat(begin, choose, []instruction{
 		// Look the address up, and refuse the connection if it has no gate.
 		load(unix.BPF_W, address), store(-8), load(unix.BPF_W, port), store(-4),
 		op(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, r1, unix.BPF_PSEUDO_MAP_FD, 0, table), {},
@@ -176,5 +188,5 @@ func steeringProgram(table int32) []instruction {
 		// Give it to the gate.
 		move(socket, r0), move(r1, lookup), move(r2, socket), set(r3, 0), call(assign),
 		move(r1, socket), call(release), set(r0, pass), exit,
-	}
+	})
 }
