@@ -20,10 +20,24 @@ func (r *Relief) Check(now time.Duration, ready int, o Outlook) (relieved bool) 
 	return ready == 0 || o.Relieving() >= max(1, o.FleetWanted) || now >= r.startingAt+reliefSettles
 }
 
-// SuccessorsFail reports whether a draining node's ready instances are needed, and others have the rights but fail to replace them.
+// retriesWithin outlasts the pause between a start that has failed and the next.
+const retriesWithin = 10 * time.Second
+
+// A Succession follows the starts on other nodes during a drain. Its zero value is ready to use.
+type Succession struct{ failingUntil time.Duration }
+
+// Follow takes each outlook. That reports a failure only briefly, and the next try may take long to fail, so it counts while tries go on.
+func (s *Succession) Follow(now time.Duration, o Outlook) {
+	if o.Refusal != "" || o.Overdue > 0 || o.Starting > 0 && now < s.failingUntil {
+		s.failingUntil = now + retriesWithin
+	}
+}
+
+// Fails reports whether a draining node's ready instances are needed, and others have the rights but fail to replace them.
 // A start is tried only if an instance is needed, though it be only for the function's idle time.
-func (o Outlook) SuccessorsFail(ready int) bool {
-	return ready > 0 && o.Relieving() < min(max(1, o.FleetWanted), o.FleetHeld-ready) && (o.Refusal != "" || o.Overdue > 0)
+func (s *Succession) Fails(now time.Duration, ready int, o Outlook) bool {
+	s.Follow(now, o)
+	return ready > 0 && o.Relieving() < min(max(1, o.FleetWanted), o.FleetHeld-ready) && now < s.failingUntil
 }
 
 // Relieving is the instances that can take over from a draining node's. A canary cannot do so alone, or it would get every request.

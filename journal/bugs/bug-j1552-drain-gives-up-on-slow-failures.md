@@ -1,6 +1,6 @@
 # J1552: a drain ends the last working replica if its successors take some seconds to fail
 
-Open. Found at 675cce2a by a model testing the operator's tools from outside.
+Found at 675cce2a by a model testing the operator's tools from outside.
 
 **How it showed.** On five nodes, a server's start hangs unless a host answers, and its `warmup_timeout` is 8 s. Stop the host, and
 drain the node of its one replica, under ten requests a second. The command succeeds after 28 s, and requests then get 429. 3 runs
@@ -13,3 +13,7 @@ fail at once, or hang for the default two minutes, the replica stays.
 **Cause.** By reading, `run` in `internal/node/drain.go` asks `SuccessorsFail` once, when `warmup_timeout` has passed. That knows of
 a failure only for the 2 s of `RefusalLasts`, and a start is overdue only after 10 s. If the next attempts are between those ages,
 nothing holds the drain.
+
+**Fix.** The draining node remembers a failure for as long as further starts are under way, and 10 s more.
+
+**Test.** `TestSuccessorsThatAreSlowToFailHoldADrainUntilOneIsReady`.

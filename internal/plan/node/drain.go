@@ -38,6 +38,9 @@ const (
 
 // followPhase makes the function's report and its pool follow the drain.
 func (f *Function) followPhase(local *plan.Local) {
+	if f.succession.Follow(f.node.now, f.outlook); f.node.phase == InService {
+		f.succession = plan.Succession{}
+	}
 	phase := f.phase()
 	phase.understate(local, phase >= Unlisted && f.servedElsewhere())
 	if phase >= Empty {
@@ -87,7 +90,7 @@ func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 // Irreplaceable names a function whose instances here have successors that fail to start, or returns "".
 func (n *Node) Irreplaceable() string {
 	for f := range n.eachDeployed {
-		if f.outlook.SuccessorsFail(f.pool.Status().Ready) && !f.inTheWay {
+		if f.succession.Fails(n.now, f.pool.Status().Ready, f.outlook) && !f.inTheWay {
 			return f.name
 		}
 	}

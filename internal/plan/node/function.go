@@ -58,12 +58,13 @@ type Function struct {
 	retired     []string            // older snapshots whose images may still be here
 	predecessor string              // one of those, or none; see findPredecessor
 
-	outlook   plan.Outlook
-	claims    plan.Claims
-	unhurried bool          // as in plan.Order
-	inTheWay  bool          // see SetInTheWay
-	routes    *route.Table  // nil at first
-	reachedAt time.Duration // when reachesInstances last held
+	outlook    plan.Outlook
+	claims     plan.Claims
+	unhurried  bool // as in plan.Order
+	succession plan.Succession
+	inTheWay   bool          // see SetInTheWay
+	routes     *route.Table  // nil at first
+	reachedAt  time.Duration // when reachesInstances last held
 
 	// As of the last observation.
 	status    PoolStatus
