@@ -1,13 +1,17 @@
 # J1504: a host that is within a lowered `connection_limits` is then given more connections than it allows
 
-Open. Found at 675cce2a by a model checking the promises from outside. Three nodes run. A Node.js server on n0 limits a host to 100
-connections, and keeps 8 open. A second server is deployed with a limit of 10 for that host, and runs on n1. Six seconds later it asks for
-10 connections. The host then has 17, and still has them 20 s later: 2 of 2 runs, with no fault. If both manifests say 10 from the start,
-it has 10.
+**Found by** a model checking the promises from outside, at 675cce2a.
 
-**Promise.** Functions "share the lowest of their limits" (docs/servers.md), and "a lowered limit holds as connections close"
-(docs/promises.md). Here none had to close, and those that break the limit were opened after it was lowered.
+**How it showed.** A server kept 8 connections to a host under a limit of 100. A second server, on another node, limited that host
+to 10 and asked for 10. The host then had 17, with no fault.
 
-**Cause,** by reading. Permits have numbers, which `claims` (internal/control/catalog/permit.go) draws at random below the limit. So most of
-n0's are 10 or more. n1 takes every free number below 10, and does not count other nodes' permits above it. n0 keeps those for as long as
-its connections are open.
+**Cause.** Permits have numbers, drawn at random below the limit. The second node took every free number below 10, and did not count
+other nodes' permits above it.
+
+**Fix.** Every permit counts, whatever its number. Only the lowest free numbers may be taken, and just enough of them to reach the
+limit, so nodes that ask together cannot pass it. A node opens no connection under as many of its permits as the fleet has too many.
+Connections that were already waiting get the lower limit too. The permits of removed nodes are deleted once they are in the way.
+
+**Test.** `TestLoweredLimitCountsWhatOtherNodesOpenedBefore`.
+
+**Cost.** Freeing a removed node's permits takes one more write. A node of a219218a still counts in the old way.

@@ -45,8 +45,8 @@ func (c *Catalog) PermitsTaken(ctx context.Context, host string) (int, error) {
 	return int(response.Responses[0].GetResponseRange().GetCount()), nil
 }
 
-// SetPermits takes or returns permits, to bring this node towards the number that it
-// wants of those below limit. Of those from a higher limit it keeps as many as are in
+// SetPermits takes or returns permits, to bring this node towards the number that it wants. While the fleet
+// has more than limit, so many of the node's are in excess: it keeps those only for as long as they are in
 // use. It returns how many the node now has of each kind.
 //
 // It asks need once etcd has answered. From then on the node must not count on more
@@ -59,20 +59,33 @@ func (c *Catalog) SetPermits(ctx context.Context, host string, limit int, need f
 		return 0, 0, err
 	}
 	r, err := c.read(ctx, all, user, holder)
-	for ; err == nil; r, err = c.read(ctx, all, user, holder) {
+	for swept := false; err == nil; r, err = c.read(ctx, all, user, holder) {
 		if err := holderError(r.get(holder), c.holder); err != nil {
 			return 0, 0, err
 		}
-		held, beyond, taken := c.sortPermits(r.records[all], limit)
+		permits := c.sortPermits(r.records[all])
 		want, inUse := need()
-		keep := min(len(held), want)
-		spare := slices.Concat(held[keep:], beyond[min(len(beyond), max(inUse-keep, 0)):])
-		spare = spare[:min(len(spare), permitBatch)]
-		writes := c.claims(host, limit, min(want-keep, permitBatch), taken)
+		held, free := permits.held, permits.free(limit)
+		if !swept && want > permits.valid(limit)+len(free) {
+			if sweep := c.sweepPermits(r.records[all]); len(sweep) > 0 {
+				if _, err := c.commit(ctx, nil, sweep, nil); err != nil {
+					return 0, 0, err
+				}
+				swept = true
+				continue
+			}
+		}
+		spare := held[min(len(held), max(inUse, min(want, permits.valid(limit)))):]
+		spare = spare[max(0, len(spare)-permitBatch):]
+		var writes []clientv3.Op
+		for _, n := range free[:max(0, min(want-len(held), len(free), permitBatch))] {
+			key := permitKey(host, n) // another node may be quicker
+			writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", 0)}, []clientv3.Op{put(key, c.self.Name)}, nil))
+		}
 		for _, n := range spare {
 			writes = append(writes, clientv3.OpDelete(permitKey(host, n)))
 		}
-		switch left := len(held) + len(beyond) - len(spare); {
+		switch left := len(held) - len(spare); {
 		case len(writes) == 0 && left == 0 && r.get(user) == nil:
 			return 0, 0, nil
 		case len(writes) == len(spare) && left == 0:
@@ -85,51 +98,61 @@ func (c *Catalog) SetPermits(ctx context.Context, host string, limit int, need f
 			return 0, 0, err
 		}
 		if response.Succeeded {
-			held, beyond, _ = c.sortPermits(readingOf(response, all).records[all], limit)
-			return len(held), len(beyond), nil
+			permits = c.sortPermits(readingOf(response, all).records[all])
+			return permits.valid(limit), len(permits.held) - permits.valid(limit), nil
 		}
 	}
 	return 0, 0, err
 }
 
-// sortPermits returns this node's numbers below the limit and from it on, and everyone's records.
-func (c *Catalog) sortPermits(records []*mvccpb.KeyValue, limit int) (held, beyond []int, taken map[int]*mvccpb.KeyValue) {
-	taken = map[int]*mvccpb.KeyValue{}
+// hostPermits are the numbers of one host's permits, which may date from a higher limit.
+type hostPermits struct {
+	held  []int // by this node, the lowest first
+	taken map[int]bool
+}
+
+func (c *Catalog) sortPermits(records []*mvccpb.KeyValue) hostPermits {
+	p := hostPermits{taken: map[int]bool{}}
 	for _, record := range records {
 		key := string(record.Key)
 		n, err := strconv.Atoi(key[strings.LastIndexByte(key, '/')+1:])
-		switch {
-		case err != nil:
+		if err != nil {
 			continue
-		case stringIn(record) == c.self.Name && n < limit:
-			held = append(held, n)
-		case stringIn(record) == c.self.Name:
-			beyond = append(beyond, n)
 		}
-		taken[n] = record
+		if p.taken[n] = true; stringIn(record) == c.self.Name {
+			p.held = append(p.held, n)
+		}
 	}
-	return held, beyond, taken
+	slices.Sort(p.held)
+	return p
 }
 
-// claims returns writes that each take a permit, unless another node is quicker. One
-// whose node has been removed or fenced is free.
-func (c *Catalog) claims(host string, limit, count int, taken map[int]*mvccpb.KeyValue) (writes []clientv3.Op) {
-	for _, n := range rand.Perm(limit) {
-		if len(writes) == count {
-			break
+// valid is how many of its permits the node may open connections under, whatever the others do with theirs.
+func (p hostPermits) valid(limit int) int {
+	return max(0, len(p.held)-max(0, len(p.taken)-limit))
+}
+
+// free returns the numbers that may be taken, in random order. They are the lowest, and just enough to reach the
+// limit. So nodes that take some at the same moment choose among the same ones, and cannot pass it together.
+func (p hostPermits) free(limit int) (numbers []int) {
+	for n := 0; len(p.taken)+len(numbers) < limit; n++ {
+		if !p.taken[n] {
+			numbers = append(numbers, n)
 		}
-		key := permitKey(host, n)
-		free := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", taken[n].GetModRevision())}
-		if taken[n] != nil {
-			owner := stringIn(taken[n]) // what names no node belongs to no member
-			keys := []string{memberKey(owner)}
-			membership := c.cache.guess(keys)
-			if membership.mayRun(owner) {
-				continue
-			}
-			free = append(free, membership.unchanged(keys)...)
+	}
+	rand.Shuffle(len(numbers), func(i, j int) { numbers[i], numbers[j] = numbers[j], numbers[i] })
+	return numbers
+}
+
+// sweepPermits returns writes that each free a permit whose node has been removed or fenced.
+func (c *Catalog) sweepPermits(records []*mvccpb.KeyValue) (writes []clientv3.Op) {
+	for _, record := range records {
+		key, owner := string(record.Key), stringIn(record) // what names no node belongs to no member
+		keys := []string{memberKey(owner)}
+		if membership := c.cache.guess(keys); owner != c.self.Name && !membership.mayRun(owner) && len(writes) < permitBatch {
+			same := append(membership.unchanged(keys), clientv3.Compare(clientv3.ModRevision(key), "=", record.ModRevision))
+			writes = append(writes, clientv3.OpTxn(same, []clientv3.Op{clientv3.OpDelete(key)}, nil))
 		}
-		writes = append(writes, clientv3.OpTxn(free, []clientv3.Op{put(key, c.self.Name)}, nil))
 	}
 	return writes
 }

@@ -51,7 +51,7 @@ type host struct {
 
 	name    string
 	limit   int
-	usable  int             // permits below limit that the catalog surely has down to this node
+	usable  int             // permits within limit that the catalog surely has down to this node
 	inUse   int             // above usable only after limit was lowered
 	waiting []chan struct{} // first come first served; closed to grant
 	wake    chan struct{}
@@ -135,17 +135,23 @@ func (h *host) lowestLimit(view *catalog.View) int {
 	return h.lowest
 }
 
+// setLimit returns the limit that holds from now on, which is the catalog's if that is lower. It needs the lock.
+func (h *host) setLimit(limit int, view *catalog.View) int {
+	if limit = min(limit, h.lowestLimit(view)); limit < h.limit {
+		h.usable = 0 // the fleet may have too many now
+	}
+	h.limit = limit
+	return limit
+}
+
 // Acquire waits for a permit until ctx ends. Call release once the connection is closed.
 // A lower limit that any function in the catalog has for the host takes the place of the caller's.
 func (l *Limiter) Acquire(ctx context.Context, name string, limit int) (release func(), err error) {
 	granted, began := make(chan struct{}), time.Now()
 	l.mu.Lock()
 	h := l.host(name)
-	limit = min(limit, h.lowestLimit(l.catalog.View()))
-	if limit < h.limit {
-		h.usable = 0 // their numbers may be too high now
-	}
-	h.limit, h.waiting = limit, append(h.waiting, granted)
+	limit = h.setLimit(limit, l.catalog.View())
+	h.waiting = append(h.waiting, granted)
 	if h.grant(); len(h.waiting) > 0 {
 		poll.Nudge(h.wake)
 	}
@@ -208,7 +214,7 @@ const unknown = -1
 func (l *Limiter) tend(h *host) {
 	for held, refusals := unknown, 0; l.ctx.Err() == nil; {
 		l.mu.Lock()
-		need, limit := h.need(), h.limit
+		need, limit := h.need(), h.setLimit(h.limit, l.catalog.View())
 		short := need > h.usable
 		if need == 0 && held == 0 {
 			delete(l.hosts, h.name)

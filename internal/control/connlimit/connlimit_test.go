@@ -117,6 +117,20 @@ func TestLoweredLimitHoldsAsConnectionsClose(t *testing.T) {
 	expectFull(t, l, 3)
 }
 
+func TestLoweredLimitCountsWhatOtherNodesOpenedBefore(t *testing.T) {
+	t.Parallel()
+	fleet := start(t, 2)
+	early, late := New(t.Context(), fleet[0].Catalog), New(t.Context(), fleet[1].Catalog)
+	releases := take(t, early, 1000, 7)
+	take(t, late, 10, 2)
+	take(t, early, 10, 1)
+	expectFull(t, late, 10)
+	expectFull(t, early, 10)
+	releases[0]()
+	take(t, late, 10, 1)
+	expectFull(t, late, 10)
+}
+
 func TestWithoutEtcdANodeUsesWhatItHolds(t *testing.T) {
 	t.Parallel()
 	fleet := start(t, 2)
