@@ -1,15 +1,15 @@
 # J1505: `set --min` warns that a minimum cannot be met, and advises lowering a busy function's quota, though it is met at once
 
-Open. Found at 675cce2a by a model checking the promises from outside. Three nodes have `--room 3`. Buyers keep nine instances of
-`checkout` busy, which has `min: 1` and no hold. `forktree set reports --min 3`, for a function of the same priority, prints:
+**Found by** a model checking the promises from outside, at 675cce2a.
 
-    warning: reports's min cannot be met: it asks for 3 instances, and other functions (checkout) leave it room for 0 of the fleet's 9;
-    lower their quotas with `forktree set`, or add nodes
+**How it showed.** Buyers kept `checkout` in all nine places. `forktree set reports --min 3` said that other functions left it room
+for 0. The three instances were ready within a second.
 
-The three instances are ready within a second, in room that `checkout` had: 2 of 2 runs, and one more with a higher priority for the busy
-function. So the operator is told the opposite of what the command did to the sale. With no buyers there is no warning.
+**Cause.** A command asks the nodes only about its own function, so the others' holds were unknown, and all their instances were
+taken to be held. Each other function was also left a last instance, which the planner does not do.
 
-**Promise.** The warning is for a `min` that does not fit (docs/releasing.md). A minimum takes room from any demand (docs/planner.md).
+**Fix.** If a minimum seems not to fit, the nodes are asked about all functions. Only minimums and holds are then counted.
 
-**Cause,** by reading. `census.capacity` (internal/control/api/shortfall.go) takes other functions "to keep what they have unless their
-priority is lower". The planner lets them keep only their minimums and holds. The warnings for windows go by the same count.
+**Test.** `TestOnlyOthersMinimumsAndHoldsAreSaidToKeepRoomFromAMinimum`.
+
+**Cost.** One more round of questions to the nodes, in a full fleet.

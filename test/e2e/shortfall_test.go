@@ -70,6 +70,19 @@ func TestMinAndScheduleThatCannotBeMetSaySo(t *testing.T) {
 	warns("min cannot be met: it asks for 7 instances, and the nodes in service have room for 6", "deploy", shop(7), "--wait", "0")
 }
 
+func TestOnlyOthersMinimumsAndHoldsAreSaidToKeepRoomFromAMinimum(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	sh.up(1, 2, "--room", "1")
+	sh.run("deploy", sh.unruly("reports", "deadline: 5s", "quota: 2", "min: 0"))
+	sh.run("deploy", sh.unruly("shop", "deadline: 5s", "quota: 2", "min: 0", "idle: 1h"))
+	sh.run("invoke", "shop")
+	if _, stderr := sh.exits(0, "set", "reports", "--min", "2"); strings.Contains(stderr, "cannot be met") {
+		t.Error(stderr)
+	}
+	sh.run("scale", "reports", "2")
+}
+
 func TestSnapshotWithNoReachableCopySaysSo(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)

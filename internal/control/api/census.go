@@ -107,7 +107,7 @@ type yieldKey struct {
 	at       time.Time
 }
 
-// yieldedTo leaves each function its minimum, and one instance at least. All but lower priorities keep their holds too.
+// yieldedTo leaves each function its minimum. All but lower priorities keep their holds too.
 func (c census) yieldedTo(fn catalog.Function, at time.Time) yield {
 	key := yieldKey{fn.Spec.Name, at}
 	if y, known := c.yields[key]; known {
@@ -134,7 +134,7 @@ func (c census) yieldedTo(fn catalog.Function, at time.Time) yield {
 
 // keptFrom is the instances that another function would not give up for fn's minimum.
 func (c census) keptFrom(fn, other catalog.Function, at time.Time) int {
-	name, least := other.Spec.Name, max(1, minimum(other, at))
+	name, least := other.Spec.Name, minimum(other, at)
 	if c.priority(other) < c.priority(fn) {
 		return least
 	}
@@ -143,4 +143,10 @@ func (c census) keptFrom(fn, other catalog.Function, at time.Time) int {
 		return c.live[name]
 	}
 	return max(least, held)
+}
+
+// fallsShort reports whether a function's minimum seems not to fit now.
+func (c census) fallsShort(fn catalog.Function) bool {
+	most, _ := c.capacity(fn, c.now)
+	return most < minimum(fn, c.now)
 }

@@ -113,6 +113,10 @@ func (s *Server) takeCensusOf(ctx context.Context, function string) *apiv1.Statu
 	}
 	now := cmp.Or(agreedTime(status.Nodes, len(view.Members)), time.Now())
 	fleet := newCensus(view, status, now, function)
+	if fn, one := view.Functions[function]; one && fleet.fallsShort(fn) { // that turns on the other functions' holds
+		status.Nodes, status.Unreachable = s.statusesOf(ctx, view.Members, "")
+		fleet = newCensus(view, status, now, function)
+	}
 	fleet.discreet = callerOf(ctx).Limited()
 	status.Shortfalls, status.Readiness = fleet.shortfalls(), fleet.readiness()
 	s.noteSealedSecrets(fleet)
