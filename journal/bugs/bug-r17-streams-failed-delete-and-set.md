@@ -6,8 +6,10 @@
 
 **Cause.** They waited 30 s, which is also the default `stream_grace`.
 
-**Fix.** While nodes answer, they wait for the function's `stream_grace` and `grace` too, up to a minute. Their errors name streams.
+**Fix.** While nodes answer, they wait for the function's `stream_grace` and `grace` too. Their errors name streams. At first that
+wait ended after a minute, so a longer grace still failed them.
 
-**Tests.** `TestDeleteAndALoweredQuotaWaitForTheGraceOfStreams`.
+**Tests.** `TestDeleteAndALoweredQuotaWaitForTheGraceOfStreams` and `TestCommandsOutwaitTheLongestGraceOfStreams`.
 
-**Cost.** With a longer grace they still fail, and the change stands.
+**Cost.** With the longest `stream_grace`, such a command takes an hour, as does a release or a rollback meanwhile. The change is
+made at once, and stands if the command is interrupted.

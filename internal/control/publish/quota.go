@@ -24,7 +24,7 @@ func StopPatience(fn catalog.Function) (longest time.Duration) {
 	for _, r := range fn.Revisions() {
 		longest = max(longest, r.Spec.StreamGrace+r.Spec.Grace)
 	}
-	return min(longest, time.Minute)
+	return longest
 }
 
 // checkQuota refuses a lower quota that nodes which do not answer would fill by
