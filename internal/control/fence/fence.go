@@ -138,19 +138,6 @@ func (w *watcher) round(ctx context.Context) error {
 	return nil
 }
 
-// canvassFleet asks every member that may answer, once, about all the nodes that a round would power off.
-func (w *watcher) canvassFleet(ctx context.Context, decisions []fencing.Decision, suspects []string) map[string]string {
-	var members, accused []catalog.Member
-	for _, m := range w.Catalog.View().Members {
-		if slices.ContainsFunc(decisions, func(d fencing.Decision) bool { return d.Node == m.Name && d.Action == fencing.PowerOff }) {
-			accused = append(accused, m)
-		} else if !m.Fenced && m.Name != w.Name && !slices.Contains(suspects, m.Name) {
-			members = append(members, m)
-		}
-	}
-	return w.canvass(ctx, members, accused)
-}
-
 func (w *watcher) reach() fencing.Reach {
 	reach := fencing.Reach{Reporting: w.Reporting()}
 	for _, m := range w.Catalog.View().Members {

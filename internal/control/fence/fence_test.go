@@ -1,10 +1,12 @@
 package fence
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
 	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/control/catalog/catalogtest"
+	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/plan/fencing"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
@@ -187,5 +190,50 @@ func TestSuspectThatOthersReachHidesNoDeadNode(t *testing.T) {
 	w.fencer.Review(0, 0, fencing.Reach{}, supplies, []fencing.Suspect{{Node: "cut", Rights: holdings["cut"].Rights}})
 	if probed := w.candidates(holdings); len(probed) != len(holdings) {
 		t.Errorf("only %v are probed", probed)
+	}
+}
+
+// A sparseNetwork has a path to one address only.
+type sparseNetwork struct {
+	transport.TCP
+	open string
+}
+
+func (n sparseNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if addr != n.open {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return n.TCP.Dial(ctx, addr)
+}
+
+// Each node can dial only the one before it.
+func TestMemberThatIsCutFromTheLeadSpeaksForANodeThroughOthers(t *testing.T) {
+	nodes := catalogtest.Start(t,
+		catalog.Member{Name: "selling", Site: "rome"},
+		catalog.Member{Name: "further", Site: "lima"},
+		catalog.Member{Name: "cut", Site: "lima"},
+		catalog.Member{Name: "near", Site: "oslo"},
+		catalog.Member{Name: "lead", Site: "oslo"},
+		catalog.Member{Name: "dead", Site: "rome"},
+		catalog.Member{Name: "gone", Site: "rome"})
+	var peers *transport.Transport
+	var network sparseNetwork
+	for _, n := range nodes[:5] {
+		own, err := transport.New(transport.Config{Listen: "127.0.0.1:0", Network: network, Credentials: n.Credentials})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer own.Close()
+		n.Transport.Handle(Protocol, (&Witness{Transport: own}).Serve)
+		peers, network.open = own, n.Self.PeerAddr
+	}
+	w := &watcher{Config: Config{Name: "lead", Catalog: nodes[4].Catalog, Transport: peers}}
+	decisions := []fencing.Decision{
+		{Suspect: fencing.Suspect{Node: "selling"}, Action: fencing.PowerOff},
+		{Suspect: fencing.Suspect{Node: "dead"}, Action: fencing.PowerOff},
+	}
+	got, want := w.canvassFleet(t.Context(), decisions, []string{"cut", "selling", "dead"}), map[string]string{"selling": "further"}
+	if !maps.Equal(got, want) {
+		t.Errorf("reached by: %v, want %v", got, want)
 	}
 }

@@ -84,7 +84,9 @@ func (w *watcher) probe(ctx context.Context, candidates []string, holdings map[s
 			probes.Go(func() { s.Gateway = probeGateway(ctx, member.GatewayURL) })
 			probes.Go(func() { s.EtcdNeeds = w.etcdNeeds(ctx, node) })
 			if other, listed := view.Member(w.reachedBy[node]); listed {
-				probes.Go(func() { s.ReachedBy = w.canvass(ctx, []catalog.Member{other}, []catalog.Member{member})[node] })
+				probes.Go(func() {
+					s.ReachedBy = w.canvass(ctx, []route{{other}}, []catalog.Member{member}, eitherPort).reachedBy[node].end().Name
+				})
 			}
 		}
 	}
@@ -155,36 +157,6 @@ func (w *watcher) witnessesIn(view *catalog.View, site string, suspects []string
 	return others[:min(len(others), witnesses)]
 }
 
-// canvass has each of the members try the peer ports of all the accused, and the gateways of those in its
-// own site. Elsewhere a private address may be another machine's. For each that answers, it names one of
-// the members that it answered.
-func (w *watcher) canvass(ctx context.Context, members, accused []catalog.Member) map[string]string {
-	var mu sync.Mutex // guards reachedBy
-	reachedBy := map[string]string{}
-	var asking sync.WaitGroup
-	for _, member := range members {
-		asking.Go(func() {
-			var urls, owners []string
-			for _, m := range accused {
-				urls, owners = append(urls, peerScheme+m.PeerAddr+"/"+m.Name), append(owners, m.Name)
-				if m.Site == member.Site {
-					urls, owners = append(urls, m.GatewayURL), append(owners, m.Name)
-				}
-			}
-			replies := w.askWitness(ctx, member, urls)
-			mu.Lock()
-			defer mu.Unlock()
-			for i, reply := range replies {
-				if reply == fencing.Answered {
-					reachedBy[owners[i]] = member.Name
-				}
-			}
-		})
-	}
-	asking.Wait()
-	return reachedBy
-}
-
 func gatewayURLs(members []catalog.Member) (urls []string) {
 	for _, m := range members {
 		urls = append(urls, m.GatewayURL)
@@ -197,9 +169,13 @@ func (w *watcher) askWitness(ctx context.Context, witness catalog.Member, urls [
 	if witness.Name == w.Name {
 		return w.Witness.testify(ctx, urls)
 	}
+	return ask(ctx, w.Transport, witness.Name, witness.PeerAddr, urls)
+}
+
+func ask(ctx context.Context, peers *transport.Transport, name, addr string, urls []string) (replies []fencing.Reply) {
 	dialing, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
-	conn, err := w.Transport.Dial(dialing, witness.Name, witness.PeerAddr, Protocol)
+	conn, err := peers.Dial(dialing, name, addr, Protocol)
 	if err != nil {
 		return nil
 	}

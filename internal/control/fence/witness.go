@@ -45,7 +45,15 @@ func (w *Witness) Serve(conn net.Conn, _ string) {
 func (w *Witness) testify(ctx context.Context, urls []string) []fencing.Reply {
 	replies := make([]fencing.Reply, len(urls))
 	var probes sync.WaitGroup
+	type witness struct{ name, addr string }
+	passed, places := map[witness][]string{}, map[witness][]int{}
 	for i, url := range urls {
+		via, ok := strings.CutPrefix(url, viaScheme)
+		if parts := strings.SplitN(via, "/", 3); ok && len(parts) == 3 {
+			next := witness{parts[1], parts[0]}
+			passed[next], places[next], replies[i] = append(passed[next], parts[2]), append(places[next], i), fencing.Unseen
+			continue
+		}
 		probes.Go(func() {
 			if peer, ok := strings.CutPrefix(url, peerScheme); ok {
 				addr, name, _ := strings.Cut(peer, "/")
@@ -55,6 +63,13 @@ func (w *Witness) testify(ctx context.Context, urls []string) []fencing.Reply {
 			}
 			if _, seen := w.seen.Load(url); !seen && replies[i] != fencing.Answered {
 				replies[i] = fencing.Unseen
+			}
+		})
+	}
+	for next, urls := range passed {
+		probes.Go(func() {
+			for i, reply := range ask(ctx, w.Transport, next.name, next.addr, urls) {
+				replies[places[next][i]] = reply
 			}
 		})
 	}

@@ -16,8 +16,9 @@ import (
 // A Node is a member with its catalog and its peer port.
 type Node struct {
 	*catalog.Catalog
-	Self      catalog.Member
-	Transport *transport.Transport
+	Self        catalog.Member
+	Transport   *transport.Transport
+	Credentials *identity.Credentials
 }
 
 // Start opens a cluster of the given members, of which the first votes. It
@@ -46,7 +47,7 @@ func Start(t testing.TB, members ...catalog.Member) []Node {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { c.Close() })
-		nodes = append(nodes, Node{c, self, peers})
+		nodes = append(nodes, Node{c, self, peers, credentials})
 		join = []string{nodes[0].Self.PeerAddr}
 	}
 	for _, node := range nodes {
