@@ -208,15 +208,18 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	p.mu.Unlock()
 
 	p.readBaseline(in)
+	hasWork := len(fn.ReachableHosts())+len(fn.Databases) > 0 // its hook or a timer may have taken some from a host
+	proven := endIfGivenUp(ctx, process, hasWork)
 	sample, err := prove(ctx, process, fn, img.Whole(), tries)
+	err = cmp.Or(proven(), err)
 	if settler, ok := process.(runtime.Settler); ok && err == nil {
 		err = settler.Settle(ctx)
 	}
 	if err == nil {
 		err = p.awaitPages(ctx, in)
 	}
-	if err != nil && len(fn.ReachableHosts())+len(fn.Databases) > 0 {
-		process.Stop() // its hook or a timer may have taken work from a host
+	if err != nil && hasWork {
+		process.Stop()
 	} else if err != nil {
 		process.Kill()
 	} else if in.aside != nil {
@@ -269,6 +272,27 @@ func (p *Pool) replace(in *instance) {
 	p.retire(in, "it asked to be replaced")
 	p.rules.Reconcile()
 	p.node.Changed(p.function)
+}
+
+// endIfGivenUp ends a start whose ctx is cancelled, without waiting for its sample: that may be waiting for a callee,
+// which waits for this very room. Call the result after the sample. It returns an error if the process is ending.
+func endIfGivenUp(ctx context.Context, process runtime.Instance, withGrace bool) func() error {
+	givenUp := func() bool { return errors.Is(ctx.Err(), context.Canceled) }
+	stop := context.AfterFunc(ctx, func() {
+		switch hurrier, ok := process.(runtime.Hurrier); {
+		case !givenUp():
+		case ok && withGrace:
+			hurrier.Hurry()
+		default:
+			process.Kill()
+		}
+	})
+	return func() error {
+		if !stop() && givenUp() {
+			return ctx.Err()
+		}
+		return nil
+	}
 }
 
 // prove runs the sample until it is answered within the deadline, and not with 5xx.
