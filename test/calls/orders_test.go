@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -214,7 +215,7 @@ func TestCalleeWithNoRoomElsewhereOutlastsItsCallerInADrain(t *testing.T) {
 			checkout, filler := s.function("checkout", "ledger"), s.function("filler")
 			checkout.Grace, checkout.Env["AT_END"] = manifest.MaxGrace, "first="+url.QueryEscape(s.host.URL+"/work")+"&to=ledger&last="+receipts.url
 			filler.Priority = 1
-			for _, fn := range []manifest.Function{s.function("ledger"), checkout, filler} {
+			for _, fn := range []manifest.Function{checkout, filler, s.function("ledger")} { // last, or the checkout's trial would start it
 				s.deploy(fn)
 			}
 			s.place("filler", "s0-n0", "s0-n0")
@@ -265,14 +266,23 @@ func TestCalleeOutlastsACallerWhoseReleaseHasDroppedIt(t *testing.T) {
 	work, receipts, ledgerEnds := s.newStop("work"), s.newStop("receipts"), s.newStop("ends")
 	receipts.open()
 	ledgerEnds.open()
+	var placed atomic.Bool // the instances that a deploy tries out end too
+	s.paths.HandleFunc("/placed/{stop}", func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path = "/" + r.PathValue("stop"); placed.Load() {
+			s.paths.ServeHTTP(httptest.NewRecorder(), r)
+		}
+	})
+	oncePlaced := url.QueryEscape(s.host.URL + "/placed/")
 	ledger, checkout := s.function("ledger"), s.function("checkout", "ledger")
-	ledger.Env["AT_END"] = "last=" + ledgerEnds.url
-	checkout.Grace, checkout.Env["AT_END"] = manifest.MaxGrace, "first="+work.url+"&to=ledger&last="+receipts.url
+	ledger.Quota, ledger.Env["AT_END"] = 1, "last="+oncePlaced+"ends"
+	checkout.Grace, checkout.Env["AT_END"] = manifest.MaxGrace, "first="+oncePlaced+"work&to=ledger&last="+receipts.url
 	s.deploy(ledger)
 	s.deploy(checkout)
 	s.place("ledger", "s0-n0")
 	s.place("checkout", "s0-n1")
-	go s.tryDeploy(s.function("checkout"))
+	placed.Store(true)
+	before := len(receipts.arrived)
+	s.deploy(s.function("checkout"))
 	await(t, "the old revision's grace", work.arrived)
 	go func() {
 		defer work.open()
@@ -281,7 +291,24 @@ func TestCalleeOutlastsACallerWhoseReleaseHasDroppedIt(t *testing.T) {
 		case <-time.After(3 * time.Second):
 		}
 	}()
-	if must(t, stopTogether(s.Nodes...)); len(receipts.arrived) == 0 {
+	if must(t, stopTogether(s.Nodes...)); len(receipts.arrived) == before {
 		t.Error("its last call did not arrive")
+	}
+}
+
+func TestLastCallFindsRoomBesideAHoldOnAllTheRest(t *testing.T) {
+	t.Parallel()
+	s, bug := newShop(t, "node", []int{2}, "--room=1"), testenv.KnownBug(t, "J1573")
+	receipts, checkout, filler := s.newStop("receipts"), s.function("checkout", "ledger"), s.function("filler")
+	receipts.open()
+	checkout.Grace, checkout.Env["AT_END"], filler.Priority = 5*time.Second, "to=ledger&last="+receipts.url, 1
+	for _, fn := range []manifest.Function{checkout, filler, s.function("ledger")} { // last, or the checkout's trial would start it
+		s.deploy(fn)
+	}
+	s.place("filler", "s0-n0")
+	s.place("checkout", "s0-n1")
+	before := len(receipts.arrived)
+	if s.place("filler", "s0-n0", "s0-n1"); len(receipts.arrived) == before {
+		bug.Errorf("it did not arrive")
 	}
 }
