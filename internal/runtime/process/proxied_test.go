@@ -11,8 +11,8 @@ import (
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
-// behindNginx has one server, which answers with the hooks that it has had, and is started again if it exits.
-func behindNginx(t *testing.T) *subject {
+// behindNginx has one server, which answers with the hooks that it has had, and is started again if it exits. nginx runs under name.
+func behindNginx(t *testing.T, name string) *subject {
 	const server = `import http.server, os
 hooks = ""
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -29,8 +29,8 @@ http.server.HTTPServer(("127.0.0.1", 3000), Handler).serve_forever()`
 	fn, artifact := processtest.Unruly(t)
 	fn.BeforeCheckpoint, fn.AfterClone = "/before", "/after"
 	fn.Env = map[string]string{"SERVER": server, "PROXY": fmt.Sprintf("worker_processes 4;"+proxyBeforeIt, "127.0.0.1:3000")}
-	fn.Command = []string{"sh", "-c", `echo "$PROXY" >/tmp/nginx.conf; while :; do /usr/bin/python3 -c "$SERVER"; done & exec ` +
-		testenv.Tool(t, "nginx") + " -e /dev/null -c /tmp/nginx.conf"}
+	fn.Command = []string{"sh", "-c", `echo "$PROXY" >/tmp/nginx.conf; while :; do /usr/bin/python3 -c "$SERVER"; done & ln -s ` +
+		testenv.Tool(t, "nginx") + " /tmp/" + name + "; exec /tmp/" + name + " -e /dev/null -c /tmp/nginx.conf"}
 	return warm(t, fn, artifact)
 }
 
@@ -49,7 +49,7 @@ func TestHookFindsEachWorkerThatWaitsExclusively(t *testing.T) {
 
 func TestServerBehindAProxyGetsEachHookOnceAlsoAfterARestart(t *testing.T) {
 	t.Parallel()
-	s := behindNginx(t)
+	s := behindNginx(t, "nginx")
 	for _, in := range []runtime.Instance{s.replica(s.whole()), s.clone(s.whole())} {
 		if hooks := ask(t, in, request("GET", "/", "")); hooks != "/before/after" {
 			t.Errorf("it had the hooks %q", hooks)
@@ -84,4 +84,12 @@ listening.serve_forever()`
 	in := s.replica(s.whole())
 	ask(t, in, request("GET", "/exit", ""))
 	ask(t, in, request("GET", "/order", ""))
+}
+
+func TestServerBehindAnUnknownProxyGetsItsHookOnce(t *testing.T) {
+	t.Parallel()
+	s, bug := behindNginx(t, "front"), testenv.KnownBug(t, "J1590")
+	if hooks := ask(t, s.replica(s.whole()), request("GET", "/", "")); hooks != "/before/after" {
+		bug.Errorf("it had the hooks %q", hooks)
+	}
 }
