@@ -85,10 +85,13 @@ type Pins struct {
 	Beyond, Occupied int `cbor:",omitempty"`
 }
 
-// Placement is the same for two holds if the same instances count for both. It is 0 if no node is named.
+// Placement is the same for two holds if the same instances count for both. It is 0 only for an empty hold.
 func (h Hold) Placement() uint32 {
-	if len(h.Nodes) == 0 {
+	const anywhere = 2 // those that name nodes are odd
+	if len(h.Nodes) == 0 && h.Instances == 0 {
 		return 0
+	} else if len(h.Nodes) == 0 {
+		return anywhere
 	}
 	return crc32.ChecksumIEEE(fmt.Append(nil, h.Instances, h.Nodes)) | 1
 }

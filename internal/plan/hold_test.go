@@ -34,3 +34,12 @@ func TestRequestThatNamesNodesIsNotMetByALaterRequestsCount(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestThatNamesNodesIsMetUnderItsOrderUnlessARivalWasCounted(t *testing.T) {
+	for placement, met := range map[uint32]bool{0: true, Hold{Instances: 3}.Placement(): false} {
+		w := Watch{Hold: Hold{Order: 1, Instances: 1, Nodes: []string{"a"}}, Quota: 8, Deadline: 1}
+		if end, _ := w.Check(1, Outlook{HoldOrder: 1, Placement: placement, FleetReady: 3, FleetHeld: 8, FleetRoom: 8}); (end.Failure == "") != met {
+			t.Errorf("with the placement %d it ended as %+v", placement, end)
+		}
+	}
+}

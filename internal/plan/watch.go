@@ -33,7 +33,8 @@ func StillStarting(instances int) string {
 // Check takes the node's latest outlook. It must be called at the deadline too.
 func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	wanted := w.Hold.Instances
-	if len(w.Hold.Nodes) > 0 && o.Placement != w.Hold.Placement() { // these were counted on other nodes
+	untold := o.Placement == 0 && o.HoldOrder == w.Hold.Order                  // a planner of 0.3 passes on none
+	if len(w.Hold.Nodes) > 0 && o.Placement != w.Hold.Placement() && !untold { // these were counted on other nodes
 		o.FleetReady, o.Unconfirmed, o.Outgoing, o.Uneven, o.Starting = 0, 0, 0, 0, 0
 	}
 	if o.HoldOrder >= w.Hold.Order {

@@ -9,7 +9,7 @@ A node that went back to 0.3 ran on it, and would have written it back without t
 
 **Fix.** Whatever notes outgoing snapshots raises it, once no member is older. A renewal checks the members again in its transaction.
 
-**Tests.** `TestNoEarlierFormatCanRewriteWhatThisOneHasAdded`, `TestRollbackDuringAnUpgradeEndsNoOlderMember`, and with the release itself,
+**Tests.** `TestNoEarlierFormatCanRewriteWhatThisOneHasAdded`, `TestRollbackOrSetDuringAnUpgradeEndsNoOlderMember`, and with the release itself,
 `TestNodeThatGoesBackToTheOldReleaseCannotRewriteANewerRecord`.
 
 **Limit.** In the middle of an upgrade a rollback keeps format 3, and may then work only as it did in 0.3. Raising it would end every old node.

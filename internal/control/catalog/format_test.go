@@ -94,7 +94,7 @@ func TestNoEarlierFormatCanRewriteWhatThisOneHasAdded(t *testing.T) {
 	}
 }
 
-func TestRollbackDuringAnUpgradeEndsNoOlderMember(t *testing.T) {
+func TestRollbackOrSetDuringAnUpgradeEndsNoOlderMember(t *testing.T) {
 	t.Parallel()
 	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
 	a.publish(t, 1)
@@ -102,6 +102,8 @@ func TestRollbackDuringAnUpgradeEndsNoOlderMember(t *testing.T) {
 	must(t, a.putRaw(t, memberKey("laggard"), encode(Member{Name: "laggard", Format: 3})))
 	a.asFormat3(t)
 	must(t, a.Rollback(ctx, Command{}, "f"))
+	_, err := a.Adjust(ctx, Command{}, "f", Adjustment{Values: map[string]int{"quota": 9}})
+	must(t, err)
 	if needed := a.View().neededFormat(); needed != 3 {
 		t.Errorf("members need format %d", needed)
 	}

@@ -352,3 +352,13 @@ func (c client) outrunTheLog(t *testing.T, value any) {
 	}
 	writers.Wait()
 }
+
+func TestTwoEmptyVotersThatAreForcedTogetherFoundOneCatalog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	for _, p := range c.voters[1:] {
+		p.config.Recover = true
+		p.start()
+	}
+	c.join("a").publish(t, 1)
+}

@@ -24,7 +24,7 @@ func (f Function) Adjusted(a Adjustment) (Function, error) {
 	}
 	f.Spec = f.Spec.With(a.Values)
 	f.Declared = overridden(declared, f.Spec)
-	f.Minted, f.Format = max(f.Minted, f.Spec.Quota), format
+	f.Minted, f.Format = max(f.Minted, f.Spec.Quota), max(f.Format, oldestFormat) // which has Declared
 	f.Adjustments++
 	return f, f.Spec.Validate()
 }
@@ -74,9 +74,6 @@ func (c *Catalog) Adjust(ctx context.Context, cmd Command, name string, a Adjust
 		}
 		next, err := old.Adjusted(a)
 		if err != nil {
-			return nil, err
-		}
-		if err := c.View().CheckFormats(); err != nil { // an older node would drop Declared as it burns a right
 			return nil, err
 		}
 		return append(c.mint(old, next), putFunction(key, next)), nil

@@ -141,7 +141,7 @@ func (v *Voter) fromDisks(disks []*state, force bool) (s *state, source string, 
 		}
 	}
 	s, err = choose(disks, len(v.names), force)
-	if errors.Is(err, errAllEmpty) && (v.id == 1 || force) {
+	if errors.Is(err, errAllEmpty) && (v.id == 1 || force && v.isTurnToFound()) {
 		s, err = genesis(v.folder.path, len(v.names))
 		return s, "nothing", err
 	}
@@ -150,4 +150,10 @@ func (v *Voter) fromDisks(disks []*state, force bool) (s *state, source string, 
 		s, err = withVoters(v.folder.path, s, len(v.names))
 	}
 	return s, "the disks", err
+}
+
+// isTurnToFound lets the voters before this one go first. Two that were forced together would each found a catalog, and have no quorum.
+func (v *Voter) isTurnToFound() bool {
+	v.emptySince = cmp.Or(v.emptySince, time.Now())
+	return time.Since(v.emptySince) > time.Duration(v.id-1)*forcedWait
 }

@@ -66,6 +66,7 @@ type Voter struct {
 	id     uint64
 	folder *folder
 
+	emptySince    time.Time // when recovery first found every disk empty, with leave to found a catalog
 	electingSince time.Time // when recovery first saw both others run without a leader
 	slowReads     int       // how often recovery has waited in vain for a state
 
