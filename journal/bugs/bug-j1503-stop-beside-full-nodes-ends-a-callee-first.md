@@ -10,7 +10,8 @@ these orders were confirmed, and n0 had both the callee and the time. This is T1
 
 **Cause,** by reading. `leaveOrStay` (internal/node/calls.go) orders the functions only if no other node is in service, whether or not
 one can run the callee. Otherwise `Relief.Check` gives up 500 ms after the last start, and the phase `Empty` dismisses all pools at once.
-The same should follow if the callee's successors fail to start, or if its only right cannot move for want of etcd.
+With free room, SIGTERM lost all 20 too when the successors of `store` failed to start, in 2 of 2 runs, and none when they could.
+The same should follow if the callee's only right cannot move for want of etcd.
 
 **Fix.** A function that runs nowhere else lags behind its node's drain, while an upstream function has an instance there or on another draining node of the site.
 If it has no instance and no node has room, the draining node offers it room again.

@@ -95,3 +95,112 @@ Faults lasted 90 s. Other test clusters swamped the six cores for part of the ti
 | `shop` | 15,635 | 26 | 128 | Held |
 | `shop-long-drains` | 18,190 | 11 | 131 | Held |
 | `churn`, `shop-cut-drains`, `drains` | | | | None: the check was stopped to free the cores, after 195, 32 and 0 s of them |
+
+## Seeds from 150001, at 675cce2a
+
+A model ran these on five cores, mostly beside other clusters. Random faults lasted 90 s. `shop` and `shop-calm` were not run.
+
+| Scenario | Seed | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|---|
+| `churn` | 150001 | 30,217 | 16 | 94 | Held |
+| `clocks` | 150002 | 0 | 6 | 22 | Held |
+| `commands` | 150001 | 1,328 | 1 | 18 | Held |
+| `disks` | 150002 | 1,277 | 21 | 10 | Held |
+| `doomed` | 150002 | 4,323 | 2 | 4 | Held |
+| `drains` | 150001 | 8,158 | 10 | 9 | Held |
+| `etcd` | 150001 | 22,274 | 3 | 11 | Held |
+| `expiry` | 150001 | 2,176 | 3 | 11 | Held |
+| `external` | 150001 | 46,232 | 42 | 130 | Held |
+| `faults` | 150002 | 45,645 | 21 | 126 | Held |
+| `fence` | 150001 | 24,211 | 8 | 5 | Held |
+| `flood` | 150002 | 13,921 | 0 | 4 | Held |
+| `grey` | 150001 | 6,994 | 4 | 24 | Held |
+| `grey-external` | 150002 | 8,421 | 4 | 22 | Held |
+| `http` | 150002 | 65 | 0 | 5 | Held |
+| `isolated` | 150002 | 7,037 | 1 | 2 | Held |
+| `lagging` | 150002 | 9 | 10 | 4 | Held |
+| `late` | 150001 | 2,548 | 0 | 46 | Held |
+| `leads` | 150001 | 9,054 | 3 | 1 | Held |
+| `lingering` | 150001 | 505 | 0 | 9 | Held |
+| `links` | 150002 | 749 | 0 | 11 | Held |
+| `oldhold` | 150001 | 0 | 8 | 3 | Held |
+| `onesite` | 150002 | 0 | 1 | 2 | Held |
+| `orphans` | 150001 | 2,320 | 9 | 19 | Held |
+| `outlast` | 150001 | 3 | 2 | 2 | Held |
+| `patience` | 150001 | 0 | 14 | 5 | Held |
+| `release` | 150001 | 16,739 | 1 | 13 | Held |
+| `republish` | 150001 | 0 | 0 | 6 | Held |
+| `retire` | 150001 | 1 | 4 | 10 | Held |
+| `runtimes` | 150002 | 3,864 | 1 | 10 | Held |
+| `servers` | 150001 | 682 | 3 | 7 | Held |
+| `shop-cut-drains` | 150001 | 19,777 | 32 | 122 | Held |
+| `shop-cuts` | 150001 | 15,463 | 28 | 115 | Held |
+| `shop-drains` | 150002 | 17,052 | 15 | 155 | Held |
+| `shop-external` | 150001 | 16,620 | 18 | 136 | Held |
+| `shop-long-drains` | 150002 | 15,015 | 12 | 136 | Failed: 10 of 361 streams lost their grace |
+| `sites` | 150001 | 3,715 | 7 | 8 | Held |
+| `skew` | 150002 | 55,610 | 21 | 113 | Held |
+| `stored` | 150001 | 8,055 | 4 | 3 | Held |
+| `strand` | 150001 | 12,251 | 3 | 6 | Held |
+| `takeover` | 150001 | 11 | 11 | 5 | Held |
+| `withdraw` | 150001 | 570 | 1 | 5 | Held |
+
+Those ten streams were cut late in three releases, which led to [J1507](../bugs/bug-j1507-release-cuts-new-streams-at-once.md).
+The judge had only the narrow excuse: the stream's own instance ended for running past its timeout. No instance ended so in `shop-cuts` or
+`shop-cut-drains`, where all 475 judged streams had their grace.
+
+### Buffered orders
+
+A new check has five nodes and four functions, in chains of two and three. Three of them confirm orders and pass them on only as they
+stop. It draws stops of one, some or all nodes, drains, releases, scales, lowered quotas and deletes. Each confirmed order must arrive once,
+and no refused one. Room is ample, starts are fast and no host has a limit, so it does not meet J1500 to J1503.
+
+| Seed | Kind | Confirmed orders | Flushes | Verdict |
+|---|---|---|---|---|
+| 150001 | Node.js | 2,035 | 92 | Held |
+| 150002 | Node.js | 1,803 | 38 | Held |
+| 150003 | Mostly stops and deletes | 1,622 | 58 | Held |
+| 150004 | Go | | | None: the check's function did not compile |
+| 150004 | Go | 2,554 | 59 | Held |
+| 150005 | Stops during a drain, release or scale | 1,357 | 96 | Held |
+| 150006 | The same | 1,565 | 125 | Held |
+| 150007 | The same | 1,347 | 124 | Held |
+
+### A full cluster
+
+Another has four servers, two of them cloned, on four nodes with room for 12. It draws holds, minimums, priorities, quotas, load and streams.
+It counts processes, spares included, against quota and room, and connections at a host with a limit of 8. Minimums, and holds that fit,
+must be met within 25 s, and must not dip without a fault.
+
+| Seed | Faults | Counts of processes against a quota | Checks of claims | Connections, and those that reached the limit | Verdict |
+|---|---|---|---|---|---|
+| 150001 | 0 | 2,040 | 56 | 2,505; 283 | Held |
+| 150002 | 8 | 2,600 | 29 | 3,701; 395 | Held |
+| 150003 | 0 | 3,100 | 83 | 1,093; 0 | Failed: a hold dipped |
+| 150004 | 0 | 3,092 | 68 | 1,076; 0 | Held |
+
+The first two watched only minimums for dips. The dip, from 3 to 1, came as `scale 2 --nodes` replaced the hold, with little room to spare.
+That command succeeded within a second of it. It was not traced.
+
+### Chosen cases
+
+J1500 to J1506 came from these, and their pages have their runs.
+
+| Case | Verdict |
+|---|---|
+| A caller's flush as all nodes stop: with its callee at zero, with a frozen node, a second apart, and in turn | Held in 9 runs; one more had no order on the chosen node |
+| The same at one node's stop, without etcd or cut off | Held in 6 |
+| A flush after an open stream has used up `--drain-timeout`: large, slow, late, or to a callee at zero | Held in 7 |
+| A flush at `delete` that first reads a shipped file and a secret | Held in 2; one more failed in its set-up |
+| Stops in turn, with a callee's quota of 1 | None in 6: three failed in their set-up, and in three the caller ended before its node stopped |
+| A `min` that is raised, or loses its node, under a higher priority's demand | Held in 2 |
+| A caller is cut from its callee's node, or from all | Held in 6: at most 2 of 60 requests failed, in the first 3 s |
+| The entry node of a stream that has the only place is cut off | Held in 2: the place was free after about 2 s |
+
+### Leads
+
+- In one run of nine orderly restarts of voters, on swamped cores, 2 of 166 connections got no permit, far below the limit. None of 5,996
+  failed in 60 more restarts. Two runs with a delay on the links failed in their set-up, since the kernel has no `netem`.
+- With room for 12, `scale` to 11 of a caller whose sample calls a function with `min: 1` failed at 8. The samples gave that callee an
+  instance in each of three sites, out of the hold's room.
+- Just after J1506, a node began and gave up a start about every 30 ms. Steady load did not cause that.
