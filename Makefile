@@ -34,10 +34,13 @@ test: lint
 	cd rivals/knative && go test ./...
 
 # In each step, the packages that take longest start first.
+# A step that fails does not hide the next.
 test-long:
-	$(GO_TEST) $$(go list ./... | grep -E '$(HUNGRY)' | sort -r)
-	$(GO_TEST) ./test/faults $$(go list ./... | grep -E '$(LONG)' | grep -Ev '$(HUNGRY)|$(APART)|/test/faults$$')
-	$(GO_TEST) $$(go list ./... | grep -E '$(APART)')
+	failed=0; \
+	$(GO_TEST) $$(go list ./... | grep -E '$(HUNGRY)' | sort -r) || failed=1; \
+	$(GO_TEST) ./test/faults $$(go list ./... | grep -E '$(LONG)' | grep -Ev '$(HUNGRY)|$(APART)|/test/faults$$') || failed=1; \
+	$(GO_TEST) $$(go list ./... | grep -E '$(APART)') || failed=1; \
+	exit $$failed
 
 lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \

@@ -407,13 +407,15 @@ Models found these at a219218a, each testing one part from outside.
 - [K5](bug-k5-backup-lacks-a-snapshot.md): a backup by the recipe lacked a snapshot that its catalog names
 - [K13](bug-k13-advice-to-recover.md): a node advised a forced recovery on the way to three voters
 - [K14](bug-k14-record-vanishes-unseen.md): a record could vanish from the catalog unseen
-- [K73](bug-k73-lone-voter-waits-for-half.md): a lone voter on an old disk goes on although a member knows better
+- [K73](bug-k73-lone-voter-waits-for-half.md): a lone voter on an old disk went on although a member knew better
 - [U7](bug-u7-status-misses-a-sealed-secret.md): `status` called a server ready although it could not read a secret
 - [U12](bug-u12-deploy-misses-a-new-node.md): a deploy just after a node had joined was told that the cluster has one
 - [K15](bug-k15-earlier-scale-wins.md): an earlier `scale` wins over a later, smaller one
 - [U9](bug-u9-one-servers-word.md): one stray voter ended every running node
 - [U10](bug-u10-empty-lone-voter-ends-the-nodes.md): an empty lone voter ended the running nodes
+- [K26](bug-k26-no-deploy-after-a-loss-of-power.md): no deploy succeeded after all nodes had lost power
 - [K27](bug-k27-deploy-waits-for-a-hung-disk.md): a deploy waited for a hung disk
+- [K37](bug-k37-slow-way-back-to-the-catalog.md): a node could not read the catalog for about 20 s
 - [U5](bug-u5-permits-after-going-back.md): a node that went back to 0.2 never returned its connection permits
 
 ### Orders and stopping
@@ -434,7 +436,10 @@ Models found these at a219218a, each testing one part from outside.
 - [K71](bug-k71-finalizer-swallows-sigterm.md): a finalizer still swallowed a Python server's SIGTERM
 - [T10](bug-t10-statements-that-pass-the-guard.md): statements that leave a lock or a temporary table were undone in silence
 - [X8](bug-x8-causes-of-a-failed-connection.md): three failures to connect were reported as something else
+- [T4](bug-t4-second-connections-deadlock.md): requests that each needed a second connection took all four, and waited for each other
+- [T9](bug-t9-frozen-reader-keeps-locks.md): a node that froze while the database sent it a large result kept its transaction's locks
 - [T13](bug-t13-begun-call-not-hung-up.md): a call whose answer had begun was not hung up on
+- [K36](bug-k36-limit-came-after-the-locks.md): a frozen node's transaction kept its locks if its limit had yet to be sent, or had been reset
 - [R13](bug-r13-killed-without-sigterm.md): a stream or a long request cost a stopping node's instance its grace
 - [R14](bug-r14-cut-stream-not-reported.md): a stream that a drain cut left no event
 - [V7](bug-v7-last-words-without-a-newline.md): an instance's last words were lost if no newline followed
@@ -495,8 +500,10 @@ Models found these at a219218a, each testing one part from outside.
 - [Q3](bug-q3-rollback-overtakes-a-rotation.md): a rollback soon after a rotation started replicas with the former secret
 - [R18](bug-r18-sample-with-a-space.md): a sample whose path had a space was never sent
 - [Z9](bug-z9-streams-hold-up-a-release.md): with open streams, a release replaced nothing until its limit
+- [K18](bug-k18-rollback-stops-all-clones-at-once.md): a rollback at a full quota stopped every clone of a server at once
 - [K24](bug-k24-renewal-stops-clones-on-a-slow-link.md): a renewal stopped clones before their successor had come (open for releases)
 - [K25](bug-k25-renewal-that-others-cannot-clone.md): a renewal could publish a snapshot that other nodes cannot clone
+- [K28](bug-k28-release-with-nothing-to-spare.md): a release refuses requests where quota, room or memory is full
 
 ### Room and rights
 
@@ -520,6 +527,8 @@ Models found these at a219218a, each testing one part from outside.
 - [N17](bug-n17-calls-of-other-revisions.md): planners knew only the main revision's calls
 - [Q4](bug-q4-a-trace-cut-sound-streams.md): a trace cut a sound clone's streams
 - [R17](bug-r17-streams-failed-delete-and-set.md): open streams made `delete` and `set` fail
+- [K29](bug-k29-one-place-and-a-hang.md): a function with one place refuses all buyers while a scrape or a handler hangs in it
+- [K74](bug-k74-fenced-though-members-cut-from-the-lead-reach-it.md): fencing powered off a selling node that only members cut from the lead reached
 
 ### Programs and their clones
 
@@ -531,15 +540,28 @@ Models found these at a219218a, each testing one part from outside.
 - [S9](bug-s9-four-more-generators.md): four more standard generators gave the same numbers in every clone
 - [Y1](bug-y1-repeating-timerfd-stops.md): a repeating timerfd with a tick waiting never ticked in a clone
 - [Y2](bug-y2-cancelled-timerfd-fires.md): a cancelled timerfd fired in a clone
+- [Y5](bug-y5-events-and-datagrams-that-waited.md): a clone lost the inotify events and UDP datagrams that waited at the checkpoint
+- [S6](bug-s6-workers-limits-had-no-effect.md): a Node.js worker's `resourceLimits` had no effect
+- [O1](bug-o1-refreshes-grow-a-snapshot.md): each refresh made a Go snapshot 100 KB larger
 - [O2](bug-o2-clone-with-200-processes.md): a cloned server was killed once it had 200 forked processes
+- [O4](bug-o4-reload-outruns-the-first-cycle.md): a Go clone that reloaded its table ran out of memory
+- [K20](bug-k20-fork-beside-mremap.md): a cloned server is killed when it forks while other threads call `mremap`
 - [S3](bug-s3-lookup-for-ipv4-alone.md): a lookup for IPv4 alone failed
 - [S5](bug-s5-silent-first-address.md): a host with two addresses could not be reached while the first was silent
 - [S7](bug-s7-files-in-tmp.md): `/tmp` took only 65,536 files
 - [S10](bug-s10-descriptors-for-streams.md): a server had 4,096 descriptors for 3,000 streams
 - [Y3](bug-y3-timerfd-fires-early.md): a timerfd for a point in time fired early in a clone
+- [Y4](bug-y4-overdue-timers-lost-their-schedule.md): a repeating timer that was overdue in a clone lost its schedule
 - [Y6](bug-y6-timer-of-an-ended-thread.md): a POSIX timer of a thread that had ended failed the deploy
+- [O3](bug-o3-deleted-images-stay-in-the-heap.md): a node kept the chunk tables of every deleted function
 - [X4](bug-x4-insecure-registry-with-a-name.md): `insecure_registries` did nothing for a host name
+- [X5](bug-x5-registry-at-private-addresses.md): a registry could not name its token service or store by a private address
 - [X6](bug-x6-first-variant-of-an-index.md): the first image of an index was taken, whatever its variant
+- [K7](bug-k7-clones-share-a-senders-id.md): clones share the id of a Kafka, MongoDB or NATS client that the deploy does not know
+- [K8](bug-k8-bytes-that-start-up-drew-ahead.md): clones give out the same codes from random bytes that start-up drew ahead
+- [K9](bug-k9-one-owner-for-all-clones.md): two clones hold one lock at once, if start-up made its owner's id
+- [K10](bug-k10-job-that-goes-by-the-date.md): every new clone runs a job that goes by the date again
+- [K11](bug-k11-old-data-after-a-failed-reload.md): a new clone serves the data of its deploy after its overdue reload has failed
 
 ### The operator's tools
 
@@ -549,6 +571,7 @@ Models found these at a219218a, each testing one part from outside.
 - [Z4](bug-z4-sample-mark-lost-after-answer.md): a sample's later call arrived as a real one
 - [Q2](bug-q2-failed-scale-audited-as-done.md): a `scale` that failed was audited as `done`
 - [X1](bug-x1-sum-that-the-page-lacked.md): a summary or histogram with no `_sum` gained one
+- [K40](bug-k40-rehearsal-blames-the-quota.md): a rehearsal blamed the quota for a slow host, and advised too little for a callee
 - [DB1](bug-db1-panel-explains-the-wrong-decision.md): the dashboard explained the wrong decision
 - [DB2](bug-db2-dead-page-looks-live.md): the page of a dead node looked live
 - [DB3](bug-db3-split-counted-as-one-revision.md): the dashboard counted a split as one revision
@@ -561,7 +584,11 @@ Models found these at a219218a, each testing one part from outside.
 - [V9](bug-v9-refusal-names-another-function.md): a deploy's refusal named another function to a limited token
 - [V12](bug-v12-login-keeps-a-readable-file.md): `login` put the token in a file that all could read
 - [K41](bug-k41-direct-request-outlives-its-token.md): a revoked token's direct request stayed open
+- [K42](bug-k42-function-reads-the-metrics-port.md): a limited token read all functions' metrics through a function of its own
+- [K43](bug-k43-revoked-token-works-again.md): a revoked token still worked, or works again
 - [K44](bug-k44-other-names-of-dotenv-files.md): `prod.env` and `.envrc` were shipped with no stop
+- [K45](bug-k45-namesake-reads-a-clones-memory.md): an account with the number of an image's User read its clones' memory
+- [K46](bug-k46-change-with-no-audit-entry.md): a scale, stop or drain could take effect with no audit entry
 - [K48](bug-k48-rehearsal-outlived-token.md): a rehearsal went on after its token was revoked
 - [V10](bug-v10-dashboard-use-leaves-no-entry.md): a revoked token's use at the dashboard left no entry
 - [Z6](bug-z6-tutorial-rehearses-a-deleted-function.md): the tutorial's `rehearse` came after its `delete`
@@ -582,7 +609,7 @@ Models found these at a219218a, each testing one part from outside.
 - [J1001](bug-j1001-drain-with-no-successor.md): a drain ends the only working instance and reports success, though every successor has failed to start
 - [J1002](bug-j1002-stream-holds-the-last-right-at-a-drain.md): at a drain, one open stream keeps a function with a quota of 1 down for all of `stream_grace`
 - [J1003](bug-j1003-private-function-keeps-a-cut-off-node-ready.md): a cut-off node that can run only a private function passes `/readyz`, and refuses every client
-- [J1004](bug-j1004-scale-believes-a-cut-off-node.md): while the first node of a login is cut off, `scale` says that a deployed function does not exist
+- [J1004](bug-j1004-scale-believes-a-cut-off-node.md): while the first node of a login was cut off, `scale` said that a deployed function did not exist
 - [J1005](bug-j1005-cut-off-node-ends-a-new-tokens-commands.md): while the first node of a login is cut off, commands are told that the cluster does not have a new token
 - [J1020](bug-j1020-time-zone-lost-behind-a-pooler.md): behind PgBouncer, the time zone in a database's address lasts for one statement, so confirmed writes store wrong times
 - [J1021](bug-j1021-no-cancel-behind-a-pooler.md): behind PgBouncer, a context that ends does not cancel its statement, which commits long afterwards
@@ -608,7 +635,7 @@ Models found these at a219218a, each testing one part from outside.
 - [J1048](bug-j1048-secret-keeps-a-carriage-return.md): `secret set` keeps the carriage return of a file that was saved on Windows
 - [J1049](bug-j1049-revoked-token-works-during-a-restore.md): in a restore by the recipe, a revoked token works again until step 4, and what it deploys stays
 - [J1050](bug-j1050-large-catalog-never-restarts.md): three voters with sound disks cannot start again once checkpoint and log together pass 1.25 GiB
-- [J1120](bug-j1120-trace-after-answer.md): beside real buyers, a trace or context does not mark a call after the answer (open)
+- [J1120](bug-j1120-trace-after-answer.md): a trace or a context alone cannot say whether an order is real
 - [J1160](bug-j1160-replica-without-data-past-max-age.md): past `max_age`, replicas with no data joined clones that had it
 - [J1200](bug-j1200-timers-late-after-a-pause.md): after a pause, a Go function's timers waited all over again
 - [J1201](bug-j1201-patient-fetch-lost-after-a-hang-up.md): a fetch that waited for its turn was lost after one hang-up
@@ -625,8 +652,8 @@ Models found these at a219218a, each testing one part from outside.
 - [J1321](bug-j1321-rollback-after-a-failed-rotation.md): a rollback after a failed rotation takes the function down, and undoing it does not help
 - [J1322](bug-j1322-upgraded-revision-is-never-renewed.md): after the upgrade, a revision whose start always gets a 404 is never renewed or rotated
 - [J1323](bug-j1323-shrinking-data-stops-renewals.md): data under TLS that shrinks by over a quarter stops all renewals and rotations
-- [J1324](bug-j1324-restored-etcd-wants-the-former-token.md): no node starts on an external etcd that is restored from before a change of the join token
-- [J1325](bug-j1325-one-new-token-ends-all-nodes.md): with an external etcd, one node that starts with a new join token ends every running node
+- [J1324](bug-j1324-restored-etcd-wants-the-former-token.md): no node started on an external etcd that was restored from before a change of the join token
+- [J1325](bug-j1325-one-new-token-ends-all-nodes.md): with an external etcd, one node that started with a new join token ended every running node
 - [J1340](bug-j1340-nginx-refused-a-hasty-body.md): nginx in h2c refused the first POST on each connection
 - [J1341](bug-j1341-loop-keeps-rehearsed-trace.md): a loop that a rehearsed request has started marks all later real orders as rehearsed
 - [J1342](bug-j1342-a-refused-upload-kept-its-place.md): an upload that a server has paused and refused hangs its client, and keeps its place after the client has left
@@ -639,3 +666,58 @@ Models found these at a219218a, each testing one part from outside.
 - [J1365](bug-j1365-slow-hook-is-taken-for-hung.md): a clone whose hook always takes over 10 s is given up as hung
 - [J1380](bug-j1380-rollback-to-a-deleted-secret.md): a rollback to a revision whose secret was deleted takes a healthy function down
 - [J1400](bug-j1400-loan-ends-during-the-look.md): a deploy was refused for a `Conn` that had just been given back
+- [J1500](bug-j1500-no-permit-when-all-nodes-stop.md): when all nodes stop together, a server with `connection_limits` cannot connect in its grace, and loses its buffer
+- [J1501](bug-j1501-last-call-waits-at-one-link-only.md): a stopping instance's call does not wait for a start at the second link, so a scale-in loses its buffer
+- [J1502](bug-j1502-priority-ends-a-callee-first.md): a higher priority ends a callee beside its caller, so the caller's buffer is lost
+- [J1503](bug-j1503-stop-beside-full-nodes-ends-a-callee-first.md): a node that stops beside full nodes ends a callee beside its caller, so the caller's buffer is lost
+- [J1504](bug-j1504-lowered-limit-is-exceeded-anew.md): a host that is within a lowered `connection_limits` is then given more connections than it allows
+- [J1505](bug-j1505-min-is-said-not-to-fit.md): `set --min` warns that a minimum cannot be met, and advises lowering a busy function's quota, though it is met at once
+- [J1506](bug-j1506-samples-keep-their-callees-room.md): starts whose sample waits for a callee keep the room that it needs, so a scale-out gets no instance for one `timeout` or more
+- [J1507](bug-j1507-release-cuts-new-streams-at-once.md): a release at a full quota waits 30 s for streams, and then cuts all that began meanwhile, with no grace
+- [J1520](bug-j1520-a-helper-counts-as-a-killed-worker.md): whole answers become 502 when a server ends a child process of its own
+- [J1521](bug-j1521-an-abandoned-upload-crashes-node.md): one client that abandons an upload crashes a Node.js h2c server, which loses its confirmed orders
+- [J1522](bug-j1522-a-stop-cuts-a-confirmed-upload.md): SIGTERM on the entry node cuts an upload that was sent in full and answered with 202
+- [J1523](bug-j1523-a-closed-connection-drops-an-uploads-end.md): a Node.js h2c server that answers first loses the end of confirmed uploads, with no fault at all
+- [J1524](bug-j1524-a-process-title-cuts-an-upload.md): a Node.js server that sets `process.title` loses most of an upload that it has answered with 202
+- [J1525](bug-j1525-an-idle-client-holds-up-a-stop.md): one idle HTTP/2 client makes a node's stop take 35 s, not 3
+- [J1526](bug-j1526-drain-timeout-cuts-a-last-call.md): `--drain-timeout` aborts a large call that an instance makes in its grace, so confirmed orders are lost
+- [J1527](bug-j1527-a-drain-ends-a-callee-beside-its-caller.md): a drain ends a callee at its quota beside its caller, so the caller's confirmed orders are lost
+- [J1528](bug-j1528-an-old-revisions-calls-are-forgotten.md): a stop just after a release that drops `calls` ends the callee before the old revision, whose orders are lost
+- [J1529](bug-j1529-a-trap-keeps-sigterm-from-the-server.md): under `npm start` and a script with a `trap`, the server gets no SIGTERM, and loses its confirmed orders
+- [J1530](bug-j1530-invoking-an-event-stream-ends-its-instance.md): `invoke --revision` of an endless event stream ends a healthy instance
+- [J1540](bug-j1540-rollback-takes-a-failing-secret.md): after any earlier rotation, a rollback still takes a secret that is known to fail, and the function goes down
+- [J1541](bug-j1541-split-rollback-to-a-deleted-secret.md): during a split, a rollback gives all traffic to a revision whose secret was deleted
+- [J1542](bug-j1542-upgrade-ends-a-function-with-a-deleted-secret.md): the upgrade from 0.3 takes down a function whose start secret was once deleted
+- [J1543](bug-j1543-deleted-secret-returns-when-set-anew.md): setting a deleted secret anew lets new instances start with the deleted value
+- [J1544](bug-j1544-null-in-a-manifest-is-misread.md): `clone: null` turns cloning on, an empty `private:` is public, and `null` drops out of `command`
+- [J1545](bug-j1545-flags-read-leading-zeros-as-octal.md): a flag's number with a leading zero is read as octal
+- [J1546](bug-j1546-secret-in-utf-16.md): `secret set` stores a text file in UTF-16 with its mark, zero bytes and line end
+- [J1547](bug-j1547-upgraded-replicas-get-no-new-secret.md): after the upgrade, replicas whose start always fails an optional call never get a new secret
+- [J1548](bug-j1548-scale-nodes-fails-during-the-upgrade.md): during the upgrade from 0.3, `scale --nodes` through a new node reports that no instance is ready
+- [J1549](bug-j1549-replica-cannot-reach-its-own-address.md): a replica with `allow_hosts` or `calls` cannot connect to its own host name or address
+- [J1550](bug-j1550-drain-ends-a-quiet-functions-replica.md): a drain ends the last replica of a quiet function with `min: 0`, though no other can start
+- [J1551](bug-j1551-drain-gives-a-canary-all-buyers.md): a drain ends the main revision's last replica, and a canary of 5% gets every buyer
+- [J1552](bug-j1552-drain-gives-up-on-slow-failures.md): a drain ends the last working replica if its successors take some seconds to fail
+- [J1560](bug-j1560-old-node-rewrites-a-rollback.md): a node of 0.3 could rewrite a record after a rollback, and drop its outgoing snapshots
+- [J1561](bug-j1561-up-loses-its-token.md): a local cluster did not come up again after an early loss of power
+- [J1562](bug-j1562-two-forced-founders.md): two empty voters that were forced together never had a quorum
+- [J1563](bug-j1563-set-refused-during-an-upgrade.md): `set` was refused through new nodes during the upgrade from 0.3
+- [J1570](bug-j1570-frozen-writer-keeps-locks.md): a node that freezes halfway through sending a `COPY` or a batch keeps its transaction's locks
+- [J1571](bug-j1571-description-outlasts-search-path.md): within a transaction, a statement's description outlasted a query that changed the `search_path`
+- [J1572](bug-j1572-half-a-second-to-finish.md): after a handler hung, a Go instance had half a second to take the order to finish
+- [J1573](bug-j1573-no-room-for-a-last-call.md): a stopping instance's call fails if its callee has no instance, and holds or minimums have all other room
+- [J1580](bug-j1580-drain-ends-the-only-rights-instance.md): at a full quota, a drain ends the last instance though no successor can start
+- [J1590](bug-j1590-hooks-behind-an-unknown-proxy.md): a server behind an unknown proxy gets a hook too often, or none after a restart
+- [J1600](bug-j1600-namesake-reads-what-a-clone-runs.md): an account with the number of an image's User reads the parent, and programs that a clone runs
+- [J1601](bug-j1601-repeat-of-an-unrecorded-scale.md): a repeated scale undid a later one, if etcd had stopped just after giving its order
+- [J1700](bug-j1700-second-sigterm-under-a-script.md): under `npm start` and a script that passes SIGTERM on, the server gets a second, and loses its confirmed orders
+- [J1701](bug-j1701-distant-database-reads-slowly.md): a large result from a distant database takes over five times as long, and its request times out
+- [J1702](bug-j1702-goroutines-transaction-lacks-last-connection.md): requests whose goroutine needs a second transaction wait for each other beside a free connection, and fail
+- [J1703](bug-j1703-large-insert-runs-a-commit.md): behind PgBouncer, with `describe_exec`, an `INSERT` of over 1 MB succeeds and writes nothing
+- [J1704](bug-j1704-unseen-setting-is-not-cleaned.md): behind PgBouncer, even in session mode, a stored function's setting sends later requests' confirmed writes astray
+- [J1705](bug-j1705-listen-in-a-function-hears-nothing.md): behind PgBouncer in session mode, a `Conn` that listens through a stored function gets no notification
+- [J1706](bug-j1706-no-session-without-pg-proc.md): behind PgBouncer, a role that may not read `pg_proc` cannot connect at all
+- [J1707](bug-j1707-full-disks-stop-scale.md): with full disks, `scale` starts nothing and `node stop --force` is refused
+- [J1708](bug-j1708-keys-in-secrets-are-logged.md): a key is logged whole if its secret has it as a URL's user, or as a name in JSON
+- [J1709](bug-j1709-upgrade-with-lone-voter-stops-sales.md): with a lone voter and one stopped member, the upgrade from 0.3 ends all sales
+- [J1710](bug-j1710-copy-gets-the-holds-time.md): behind PgBouncer, rows that a `Conn` copies in get the time of its statement before
