@@ -17,3 +17,5 @@ signal too. Commands of its trap get none.
 **Cost.** Such a server has three quarters of `grace`. One whose script did pass the signal on gets a second if it is still at work by
 then; 0.3 sent that at once. A script that is the command's first process is still trusted to pass it on, since a second signal would
 be new there, and ends some servers.
+
+That second signal lost orders, and 0.3 had not. [J1700](bug-j1700-second-sigterm-under-a-script.md) replaced the rule.

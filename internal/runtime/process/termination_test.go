@@ -16,18 +16,21 @@ func TestProcessesThatAServerStillNeedsOutlastItsStartScript(t *testing.T) {
 	const child = `import subprocess; sender = subprocess.Popen(["/usr/bin/python3", "-c", os.environ["SENDER"]])` + "\n"
 	const server = `import signal
 def flush(*_):
+    signal.signal(signal.SIGTERM, signal.SIG_DFL) # a second would end it
     if sold:
-        time.sleep(0.5); os.rename("/tmp/order", "/tmp/outbox")
+        time.sleep(6); os.rename("/tmp/order", "/tmp/outbox")
         for _ in range(1000): os.path.exists("/tmp/outbox") and time.sleep(0.02)
     os._exit(0)
 sold = []
 signal.signal(signal.SIGTERM, flush)`
 	cases := map[string]func(*testing.T){}
 	for name, c := range map[string]struct{ script, before string }{
-		"its child":                    {python + "server.py; true", child},
-		"its child, under two scripts": {"sh -c '" + python + "server.py; true'; true", child},
-		"its child, under a trap":      {"bash -c 'trap true TERM; " + python + "server.py; true'; true", child},
-		"one beside it":                {sender + " & " + python + "server.py; true", ""},
+		"its child":                     {python + "server.py; true", child},
+		"its child, under two scripts":  {"sh -c '" + python + "server.py; true'; true", child},
+		"its child, under a trap":       {"bash -c 'trap true TERM; " + python + "server.py; true'; true", child},
+		"its child, under a first trap": {"trap true TERM; " + python + "server.py; true", child},
+		"its child, under a relay":      {"bash -c '" + python + `server.py & trap "kill $!" TERM; wait; wait'; true`, child},
+		"one beside it":                 {sender + " & " + python + "server.py; true", ""},
 	} {
 		for _, cloned := range []bool{false, true} {
 			cases[fmt.Sprint(name, ", cloned=", cloned)] = func(t *testing.T) {

@@ -1,7 +1,6 @@
 package warden
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,19 +16,18 @@ import (
 // signalled once each: first those that serve or are above one that does, and when all of those
 // have ended, the rest, such as a proxy beside the server or the reader of its log.
 //
-// A shell puts its trap off until its foreground command has ended. So one that has outlived its signal for long counts as gone.
+// A shell puts its trap off until its foreground command has ended, so that command is as good as without a parent.
 type termination struct {
-	serving   map[int]bool
-	signalled map[int]time.Time
-	ran       []int         // as the termination began, and so not by a trap
-	patience  time.Duration // with a shell, which may be passing the signal on
-	othersBy  time.Time     // when the rest get theirs even so, since a server may never end
+	first              int
+	serving, signalled map[int]bool
+	ran                []int     // as the termination began, and so not by a trap
+	othersBy           time.Time // when the rest get theirs even so, since a server may never end
 }
 
-func newTermination(order Order) *termination {
+func newTermination(order Order, first int) *termination {
 	t := &termination{
-		serving: map[int]bool{}, signalled: map[int]time.Time{}, ran: serversProcesses(),
-		patience: order.HeadStart / 2, othersBy: time.Now().Add(order.HeadStart),
+		first: first, serving: map[int]bool{}, signalled: map[int]bool{first: true},
+		ran: serversProcesses(), othersBy: time.Now().Add(order.HeadStart),
 	}
 	for _, pid := range order.Serving {
 		for ; pid > 1; pid = parentOf(pid) {
@@ -40,24 +38,35 @@ func newTermination(order Order) *termination {
 }
 
 // advance is for whenever a process may have lost its parent.
-func (t *termination) advance() {
-	due := slices.DeleteFunc(serversProcesses(), func(pid int) bool { return !t.isAbandoned(pid) })
+func (t *termination) advance(firstEnded bool) {
+	due := slices.DeleteFunc(serversProcesses(), func(pid int) bool { return !t.isAbandoned(pid, firstEnded) })
 	if serving := slices.DeleteFunc(slices.Clone(due), func(pid int) bool { return !t.serving[pid] }); len(serving) > 0 &&
 		time.Now().Before(t.othersBy) {
 		due = serving
 	}
 	for _, pid := range due {
-		if _, done := t.signalled[pid]; !done {
-			t.signalled[pid] = cmp.Or(t.signalled[parentOf(pid)], time.Now()) // nested shells get one patience together
-			_ = unix.Kill(pid, unix.SIGTERM)                                  // it may just have ended
+		if !t.signalled[pid] {
+			t.signalled[pid] = true
+			_ = unix.Kill(pid, unix.SIGTERM) // it may just have ended
 		}
 	}
 }
 
-func (t *termination) isAbandoned(pid int) bool {
+func (t *termination) isAbandoned(pid int, firstEnded bool) bool {
 	parent := parentOf(pid)
-	at, signalled := t.signalled[parent]
-	return parent == 1 || signalled && time.Since(at) > t.patience && slices.Contains(t.ran, pid) && isShell(parent)
+	if parent == 1 {
+		return firstEnded || pid == t.first
+	}
+	return t.signalled[parent] && slices.Contains(t.ran, pid) && isShell(parent) && isInForeground(pid, parent)
+}
+
+// isInForeground goes by what a shell gives a command in the background: /dev/null anew as its input, or a group of its own.
+func isInForeground(pid, shell int) bool {
+	const compareFiles = 0 // KCMP_FILE
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(pid), uintptr(shell), compareFiles, 0, 0, 0)
+	group, _ := unix.Getpgid(pid) // either may have ended
+	shells, _ := unix.Getpgid(shell)
+	return errno == 0 && order == 0 && group == shells
 }
 
 func isShell(pid int) bool {

@@ -213,7 +213,7 @@ func run(replies *json.Encoder) error {
 				break
 			}
 			if order.Terminate {
-				ending = newTermination(order)
+				ending = newTermination(order, serverPID)
 				err = errors.Join(unix.Kill(serverPID, cmp.Or(first.StopSignal, unix.SIGTERM)), replies.Encode(Reply{}))
 				break
 			}
@@ -250,8 +250,8 @@ func run(replies *json.Encoder) error {
 		if err != nil {
 			return err
 		}
-		if server != nil && ending != nil {
-			ending.advance()
+		if ending != nil {
+			ending.advance(server != nil)
 		}
 	}
 	return fmt.Errorf("the server %v", server)
