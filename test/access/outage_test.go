@@ -22,7 +22,8 @@ func TestScaleOutBeginsOnlyOnceItsEntryIsKept(t *testing.T) {
 	fn, module := wasmtest.Checkout(t, 4)
 	clustertest.Deploy(t, cluster, fn, module, last.Name)
 	root := owner(t, cluster)
-	root.at(lost).awaitSuccess("tree", fn.Name)
+	named := root.invite("named", "--role=deployer").at(lost)
+	named.awaitSuccess("tree", fn.Name)
 	must(t, voter.Kill())
 
 	// No disk takes an entry, so the moment in which it is only in memory lasts.
@@ -30,13 +31,13 @@ func TestScaleOutBeginsOnlyOnceItsEntryIsKept(t *testing.T) {
 		clustertest.Eventually(t, func() error { return os.MkdirAll(filepath.Join(node.Dir(), "audit.json.new", "in the way"), 0o700) })
 	}
 	const request = `{"function":"checkout","instances":1,"within":"2s"}`
-	if status, answer := root.at(lost).call("FleetService.Scale", request); !strings.Contains(answer, "nothing was changed") {
+	if status, answer := named.call("FleetService.Scale", request); !strings.Contains(answer, "nothing was changed") {
 		t.Fatalf("with nowhere to keep its entry, a scale-out got %d %s", status, answer)
 	}
 
 	must(t, os.RemoveAll(filepath.Join(last.Dir(), "audit.json.new")))
 	clustertest.Eventually(t, func() error {
-		if _, answer := root.at(lost).call("FleetService.Scale", `{"function":"checkout","instances":1,"id":"kept"}`); !strings.Contains(answer, "scaleOut") {
+		if _, answer := named.call("FleetService.Scale", `{"function":"checkout","instances":1,"id":"kept"}`); !strings.Contains(answer, "scaleOut") {
 			return errors.New(answer)
 		}
 		return nil

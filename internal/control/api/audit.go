@@ -70,28 +70,32 @@ func (c *call) recordRefusal(why error) {
 	}
 }
 
-// recordBeginning holds up only a change that has no transaction to carry its entry. For the others the cluster's own
-// token needs no room in the log, so that it can mend a full etcd.
+// recordBeginning holds up only a change that has no transaction to carry its entry. Only the cluster's
+// own token may go on though nothing keeps its entry, so that an outage can be mended.
 func (c *call) recordBeginning(ctx context.Context) error {
 	if c.rule.change == "" || c.rule.onlyRefusals {
 		return nil
 	}
-	began := time.Now()
+	began, owner := time.Now(), c.caller.Role == access.Owner
 	receipt, err := c.server.record(c.entry, audit.Begun, "")
-	if err != nil {
-		if c.caller.Role == access.Owner && !c.rule.entryFirst {
-			return nil
-		}
-		return errorf(connect.CodeResourceExhausted, "nothing was changed, because %w; see `forktree status`", err)
+	recorded := err == nil
+	if recorded {
+		c.awaitEntry = func() { awaitCopies(receipt, began) }
 	}
-	c.awaitEntry = func() { awaitCopies(receipt, began) }
-	if !c.rule.entryFirst {
+	if recorded && c.rule.entryFirst {
+		patience := firstCopyPatience
+		if owner {
+			patience = entryPatience
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		err = receipt.Kept(ctx)
+	}
+	if err == nil || owner {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstCopyPatience)
-	defer cancel()
-	if err = receipt.Kept(ctx); err != nil {
-		err = errorf(connect.CodeUnavailable, "nothing was changed, because %w; see `forktree status`", err)
+	err = errorf(connect.CodeResourceExhausted, "nothing was changed, because %w; see `forktree status`, or use the cluster's own token", err)
+	if recorded {
 		c.end(nil, err)
 	}
 	return err

@@ -28,7 +28,19 @@ var originOfURL = regexp.MustCompile(`[[:alpha:]][\w+.-]*://(?:[^/\s:@]*(?::([^\
 // A log in JSON may have the names and the punctuation of a secret in JSON, and must stay well-formed.
 var frameOfJSON = regexp.MustCompile(`"[^"]*":|"`)
 
+// keyLike matches what may be a key wherever it stands, also as a URL's user or a name in JSON.
+var keyLike = regexp.MustCompile(`\w{20,}`)
+
+var lowerCaseWords = regexp.MustCompile(`^([a-z\d]{1,11}(_|$))+$`) // such as client_x509_cert_url
+
 func (p *parts) add(line string) {
+	for _, frame := range append(frameOfJSON.FindAllString(line, -1), originOfURL.FindAllString(line, -1)...) {
+		for _, word := range keyLike.FindAllString(frame, -1) {
+			if strings.ContainsFunc(word, unicode.IsDigit) && !lowerCaseWords.MatchString(word) {
+				p.lines = append(p.lines, word+"\n"...)
+			}
+		}
+	}
 	if strings.Contains(line, `":`) {
 		line = frameOfJSON.ReplaceAllString(line, "\n")
 	}

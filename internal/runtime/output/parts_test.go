@@ -34,3 +34,14 @@ func TestCredentialsInASecretAreHiddenAndItsHostsAreNot(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyIsHiddenWhereverItStandsInItsSecret(t *testing.T) {
+	const key = "sk_live_51Hq7Zr9TxWb3Kd8NvYc"
+	for _, secret := range []string{"https://" + key + ":@pay.example/", "https://" + key + ":x-oauth-basic@git.example", `{"` + key + `": 1, "client_x509_cert_url": 2}`} {
+		var r Redactor
+		r.Hide([]byte(secret))
+		if got := r.Redact("client_x509_cert_url " + key); got != "client_x509_cert_url [secret]" {
+			t.Errorf("the key of %s was logged as %s", secret, got)
+		}
+	}
+}
