@@ -1,0 +1,9 @@
+# J1723: in a cloned image with a `User`, a child cannot open its parent's `/proc/PID/fd`
+
+Open. Found by a model testing the fixes from outside. It is a regression. A server gives a program an open temporary file as
+`/proc/<its pid>/fd/<n>`, and the program gets "permission denied". At 675cce2a it reads the file. The deploy does not notice.
+
+**Promise.** A cloned server has the warm-up's descriptors and files, but for the listed differences.
+
+**Cause.** Since e3e8bb55, `criu.Seclude` gives restored processes a saved group that nobody has. The kernel holds that against the
+clone's other processes too.
