@@ -220,6 +220,13 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 func (c *Catalog) awaitOwnVoter(ctx context.Context) {
 	select {
 	case <-c.voter.Recovered():
+		if len(c.voters) == 1 { // no node that restarts uses its rights until enough have vouched
+			select {
+			case <-c.registered:
+			case <-c.Done():
+			case <-ctx.Done():
+			}
+		}
 	case <-c.Done():
 	case <-ctx.Done():
 	case <-time.After(10 * time.Second):

@@ -117,9 +117,7 @@ func TestLoneVoterNeedsEveryMemberOnceAfterAReboot(t *testing.T) {
 	node := late.mustStart()
 	want := node.publish(t, 1).Snapshot.ID()
 	node.stop()
-	c.killAll()
-	must(t, os.Remove(fmt.Sprintf("/dev/shm/forktree-voter-%016x", node.current.furthest().Cluster)))
-	c.voters[0].start()
+	c.reboot(node)
 	c.mustHoldBack()
 
 	joined := c.joinSoon("new")
@@ -174,4 +172,46 @@ func (c *cluster) joinSoon(name string) (await func()) {
 		joined <- err
 	}()
 	return func() { must(c.t, <-joined) }
+}
+
+// reboot restarts the lone voter of a node's cluster without what its machine had in memory.
+func (c *cluster) reboot(node client) {
+	c.killAll()
+	must(c.t, os.Remove(fmt.Sprintf("/dev/shm/forktree-voter-%016x", node.current.furthest().Cluster)))
+	c.voters[0].start()
+}
+
+func TestLoneVoterIsUpgradedWhileAMemberIsDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).start()
+	c.join("down").stop()
+	a := c.join("a")
+	record, _ := a.View().Member("v0")
+	record.Format = 3
+	must(t, a.putRaw(t, memberKey("v0"), encode(record)))
+	c.reboot(a)
+	c.voters[0].await("open")
+	a.publish(t, 1)
+}
+
+// A rolling reboot would otherwise go on, and each node would come back without its rights.
+func TestLoneVoterThatWaitsForAMemberDoesNotOpenOnItsPeersCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0, "a", "down")
+	lone := c.voters[0]
+	lone.config.PeersFile = filepath.Join(lone.config.Dir, "peers.json")
+	c.start().join("down").stop()
+	a := c.join("a")
+	eventually(t, "the voter to note its peers", func() bool { return len(recall(lone.config.PeersFile).Peers) == 2 })
+	c.reboot(a)
+	lone.await("caught up from other nodes")
+	lone.await("starting etcd")
+	if a.Ping(within(t, 2*time.Second)) == nil {
+		t.Fatal("etcd is in use")
+	}
+	if lone.isOpen() && !strings.Contains(lone.output(), "has not recovered yet") {
+		t.Fatal("it opened with no etcd")
+	}
+	c.join("down")
+	lone.await("open")
 }

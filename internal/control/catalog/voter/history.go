@@ -38,7 +38,7 @@ type history struct {
 	used        bool // it has had a command, a function or an operator's word
 	lastCommand string
 	commands    map[string]bool
-	members     map[string]bool
+	members     map[string]int // their formats, by key
 }
 
 func (h *history) epoch() string {
@@ -73,7 +73,7 @@ func (s *state) readHistory() error {
 	if s.empty() {
 		return nil
 	}
-	h := history{commands: map[string]bool{}, members: map[string]bool{}}
+	h := history{commands: map[string]bool{}, members: map[string]int{}}
 	var epochsAt int64 // the least revision that their record can have
 	err := viewDatabase(s.DB, func(tx *bbolt.Tx) error {
 		records := tx.Bucket(schema.Key.Name())
@@ -131,6 +131,8 @@ func (h *history) note(key string, value []byte) {
 	case strings.HasPrefix(key, CommandsPrefix):
 		h.commands[strings.TrimPrefix(key, CommandsPrefix)] = true
 	case strings.HasPrefix(key, MembersPrefix):
-		h.members[key] = true
+		var member struct{ Format int }
+		_ = json.Unmarshal(value, &member)
+		h.members[key] = member.Format
 	}
 }

@@ -40,6 +40,15 @@ func openLastAnswer(cluster uint64, flag int) (*os.File, error) {
 	return file, nil
 }
 
+// notingFormat is the catalog's first whose voters keep the note.
+const notingFormat = 4
+
+// wasNoted is false at an upgrade, where the lack of a note is no reason for doubt.
+func (s *state) wasNoted() bool {
+	_, absent := os.Lstat(lastAnswerPath(s.Cluster))
+	return absent == nil || s.members[MembersPrefix+s.holder] >= notingFormat
+}
+
 // hasLastAnswer reports whether the state is known to hold all that a lone voter has confirmed.
 func (s *state) hasLastAnswer() bool {
 	file, err := openLastAnswer(s.Cluster, os.O_RDONLY)

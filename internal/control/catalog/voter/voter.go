@@ -165,7 +165,7 @@ func (v *Voter) install(s, old *state) error {
 	if err := v.folder.install(s, v.id); err != nil {
 		return fmt.Errorf("write etcd's state to %s: %w", v.folder.path, err)
 	}
-	return v.startChild(s.Cluster, len(v.names) == 1 && !old.empty() && !old.hasLastAnswer())
+	return v.startChild(s.Cluster, len(v.names) == 1 && old.wasNoted() && !old.hasLastAnswer())
 }
 
 // giveUp sets the disk's state aside, which leaves the disk empty.
