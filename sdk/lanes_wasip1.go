@@ -105,10 +105,13 @@ func (l *lane) serve() {
 		}
 	}()
 	l.goroutine, l.waits = goruntime.GoroutineID(), goruntime.WatchSelf()
+	var number, turn int
 	for range l.begun {
-		if host.Lanes() > 1 {
-			goruntime.SetGroup(l.number + 1)
+		if number = 0; host.Lanes() > 1 {
+			number = l.number + 1
 		}
+		turn = turn%abi.Turns + 1
+		goruntime.SetGroup(int(abi.RequestBorrower(number, turn)))
 		l.response = handle(l.ctx, &l.seat, function.handler, l.request, l.response[:0])
 		l.respond(l.response)
 	}

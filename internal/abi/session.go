@@ -43,16 +43,25 @@ type SessionCall struct {
 // A Borrower says who wants a session. One that holds a session may be waiting for a second. Any part may be 0.
 type Borrower uint32
 
-const requestBits = 11
+const requestBits, turnBits = 11, 4
 
-// NewBorrower keeps the low bits of each number.
+// Turns is the highest Turn.
+const Turns = 1<<turnBits - 1
+
+// RequestBorrower returns the part that a request's goroutines share.
+func RequestBorrower(request, turn int) uint32 { return uint32(request | turn<<(requestBits+1)) }
+
+// NewBorrower takes that part, and keeps the low bits of the goroutine's number.
 func NewBorrower(request uint32, goroutine uint64, keeps bool) Borrower {
-	b := Borrower(goroutine)<<(requestBits+1) | Borrower(Borrower(request).Request())
+	b := Borrower(goroutine)<<(requestBits+1+turnBits) | Borrower(request)
 	if keeps {
 		b |= 1 << requestBits
 	}
 	return b
 }
+
+// Turn tells a request from those that had its number just before. Their goroutines may still be at work.
+func (b Borrower) Turn() uint32 { return b.Goroutine() & Turns }
 
 // Request tells apart those that an instance has at once.
 func (b Borrower) Request() uint32 { return uint32(b) & (1<<requestBits - 1) }

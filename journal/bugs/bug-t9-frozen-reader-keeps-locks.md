@@ -11,5 +11,5 @@ that pauses over `Rows` with no transaction. The server must be reached by TCP.
 
 **Tests.** `TestServerEndsTheTransactionOfAFrozenNode` and `TestSlowReaderDoesNotPassForAFrozenNode`.
 
-**Cost.** One more statement for each transaction, with no round trip. The socket's buffer is fixed, so that a slow reader keeps opening its window. That bounds a
-result's speed to about 128 KB a round trip. [J1570](bug-j1570-frozen-writer-keeps-locks.md) is the other direction.
+**Cost.** One more statement for each transaction, with no round trip. TCP's window is narrowed while a guest reads slowly, so that it keeps opening.
+To fix the socket's buffer instead caused [J1701](bug-j1701-distant-database-reads-slowly.md). [J1570](bug-j1570-frozen-writer-keeps-locks.md) is the other direction.

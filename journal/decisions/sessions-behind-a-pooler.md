@@ -7,7 +7,8 @@ A client cannot ask a pooler for its mode, and PostgreSQL does not list settings
 
 **Decision.** A loan that may leave something keeps one server session until it is cleaned, and cleaning undoes only what that loan changed.
 
-- The node reads the function's statements and the database's stored functions. While none can leave anything, it sends no setting at all.
+- The node reads the function's statements and the database's stored functions. While none can leave anything, it sends no setting at all, and only checks
+  afterwards that no listed one has changed.
 - After that, each loan begins with a look at its session: all that is set, and the made-up names seen so far. An empty transaction fills each gap
   between the guest's, so the pooler cannot lend the session on. Both travel with the guest's messages, and cost no round trip.
 - If the look does not cover what a loan did, the node hangs up inside a transaction. The pooler then ends the session, and opens another with its
@@ -27,6 +28,6 @@ follows. It also forgets outstanding statements at the end of a `COPY`, so a lon
 **Cost.** For functions that leave state, two reads of `pg_settings` a loan, and a `Conn` takes one of the pooler's sessions while it is open. A stored function that
 sets a computed name for the session costs a connection for every loan. Any change of the stored functions costs each connection once.
 
-**Not covered, by reading.** These behave as they do for any client of such a pooler: state that a function in C leaves, a pooler in statement mode, a `Conn` that
+**Not covered, by reading.** These behave as they do for any client of such a pooler: a made-up setting that no text shows, a pooler in statement mode, a `Conn` that
 listens, and a `COPY` among other statements in one text. The hold also needs the pooler to read it before it has passed on the answer to the statement in the same write.
 If it has not, the node finds another process at the end of the loan, and applies nothing there.

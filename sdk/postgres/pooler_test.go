@@ -23,6 +23,10 @@ import (
 
 // behindPgBouncer returns a node whose address leads to a real pooler, and ends in more.
 func behindPgBouncer(t *testing.T, mode, more string) *node {
+	return behindPgBouncerWith(t, mode, more, "")
+}
+
+func behindPgBouncerWith(t *testing.T, mode, more, onConnecting string) *node {
 	n, program := newNode(t, 1), testenv.Tool(t, "pgbouncer")
 	dir, err := os.MkdirTemp("", "forktree-pooler-") // short enough for a socket
 	must(t, err)
@@ -31,9 +35,9 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 	_, err = server.Exec(t.Context(), "CREATE DATABASE "+n.fn.Name) // so that no other test's stored functions count
 	must(t, err)
 	database, settings := server.Config().ConnConfig, filepath.Join(dir, "pgbouncer.ini")
-	text := fmt.Sprintf("[databases]\npostgres = host=%s user=%s dbname=%s connect_query='SET search_path = shop; SET app.venue = arena'\n"+
+	text := fmt.Sprintf("[databases]\npostgres = host=%s user=%s dbname=%s connect_query='SET search_path = shop; SET app.venue = arena%s'\n"+
 		"[pgbouncer]\nunix_socket_dir = %s\nauth_type = any\npool_mode = %s\n",
-		database.Host, database.User, n.fn.Name, dir, mode)
+		database.Host, database.User, n.fn.Name, onConnecting, dir, mode)
 	if os.Getuid() == 0 {
 		text += "user = postgres\n"
 	}
@@ -41,7 +45,7 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 	pooler := exec.CommandContext(t.Context(), program, settings)
 	must(t, pooler.Start())
 	t.Cleanup(func() { _ = pooler.Wait() })
-	address := "postgres://lab@/postgres?port=6432&host=" + dir + more
+	address := "postgres://lab@/postgres?port=6432&host=" + dir
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		conn, err := pgconn.Connect(t.Context(), address)
 		if err == nil {
@@ -53,7 +57,7 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 		}
 	}
 	n.pooler = address
-	n.pools = pgpool.New("node", func(string) ([]byte, error) { return []byte(address), nil })
+	n.pools = pgpool.New("node", func(string) ([]byte, error) { return []byte(address + more), nil })
 	t.Cleanup(n.pools.Close)
 	return n
 }
@@ -260,11 +264,72 @@ func TestConnWithSettingsDoesAllThatPgxDoesBehindAPooler(t *testing.T) {
 				t.Errorf("it has %d of 8 rows, another client sees %s, it copied %q of 6, and its session went from %d to %d", count, seen, &copied, before, after)
 			}
 			if mode == "session" {
-				must(t, exec("LISTEN news"))
+				must(t, exec("DO $$BEGIN LISTEN news; END$$"))
 				n.asOther("NOTIFY news")
+				ctx, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
 				_, err = conn.Conn().WaitForNotification(ctx)
 				must(t, err)
 			}
 		})
+	}
+}
+
+func TestLongStatementThatWasDescribedIsRunBehindAPooler(t *testing.T) {
+	l := behindPgBouncer(t, "session", "&default_query_exec_mode=describe_exec").start("r", false)
+	if got := ask(t, l, "SELECT length('"+strings.Repeat("x", 1_300_000)+"')"); got != "1300000" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestCopyOnAConnThatWasIdleHasItsOwnTimeBehindAPooler(t *testing.T) {
+	n, ctx := behindPgBouncer(t, "transaction", ""), t.Context()
+	n.asOther("CREATE TABLE public.sales (seat text, at timestamptz DEFAULT now())")
+	pool, err := OpenPool(n.start("r", false).name)
+	must(t, err)
+	defer pool.Close()
+	conn, err := pool.Acquire(ctx)
+	must(t, err)
+	defer conn.Release()
+	_, err = conn.Exec(ctx, "SELECT pg_advisory_lock(1)")
+	must(t, err)
+	n.await(1, "state = 'idle in transaction'")
+	before := n.asOther("SELECT now()")
+	_, err = conn.Conn().PgConn().CopyFrom(ctx, strings.NewReader("a\n"), "COPY public.sales (seat) FROM STDIN")
+	if must(t, err); n.asOther("SELECT at > '"+before+"' FROM public.sales") != "t" {
+		t.Error("the row is older than its statement")
+	}
+}
+
+func TestSettingThatNoTextShowsIsCleanedBehindAPooler(t *testing.T) {
+	n := behindPgBouncer(t, "transaction", "")
+	n.asOther("CREATE FUNCTION public.obey(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'")
+	l := n.start("r", false)
+	for loan := range 3 {
+		run(t, l, "SELECT public.obey($1)", "SET search_path = archive")
+		if got := ask(t, l, sessionState); got != poolersState {
+			t.Errorf("after loan %d the next has %q", loan, got)
+		}
+	}
+}
+
+func TestRoleThatMayNotReadStoredFunctionsWorksBehindAPooler(t *testing.T) {
+	n := behindPgBouncerWith(t, "transaction", "", "; SET ROLE teller")
+	n.asOther("SET LOCAL ROLE lab; REVOKE SELECT ON pg_proc FROM PUBLIC;" +
+		"CREATE FUNCTION public.enter() RETURNS text LANGUAGE sql AS $$SELECT set_config('app.buyer', 'ann', false)$$")
+	l := n.start("r", false)
+	run(t, l, "SELECT public.enter()")
+	if got := ask(t, l, sessionState); got != "shop arena teller 0" || ask(t, l, "SELECT has_table_privilege('pg_proc', 'SELECT')") != "false" {
+		t.Errorf("the next loan has %q", got)
+	}
+}
+
+func TestMadeUpSettingThatNoTextShowsIsCleanedBehindAPooler(t *testing.T) {
+	n, bug := behindPgBouncer(t, "transaction", ""), testenv.KnownBug(t, "J1574")
+	n.asOther("CREATE FUNCTION public.obey(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'")
+	l := n.start("r", false)
+	run(t, l, "SELECT public.obey($1)", "SET app.buyer = ann")
+	if got := ask(t, l, sessionState); got != poolersState {
+		bug.Errorf("the next loan has %q", got)
 	}
 }

@@ -85,7 +85,7 @@ func (s *socket) Write(message []byte) (written int, err error) {
 	}
 	request, goroutine := host.Borrower()
 	if s.needsLoan() {
-		s.hurryOthers(request)
+		s.hurryOthers(abi.Borrower(request).Request())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

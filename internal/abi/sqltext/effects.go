@@ -66,7 +66,7 @@ type Traces struct {
 var (
 	stringOrComment = pattern(`(?s)((?:'[^']*')+)|--[^\n]*|/\*.*?(?:\*/|$)`)
 	// A string that follows || is not the start of a statement, and its SET is usually that of an UPDATE.
-	sessionCommand = pattern(`(?:^|[;$]|(?:\bexecute|\bformat\s*\(|:=)[\s(]*e?'|\b(?:begin|then|else|loop)\s)\s*(set|reset|discard|listen|prepare)\s+(?:session\s+)?([^\s=;]*)`)
+	sessionCommand = pattern(`(?:^|[;$]|(?:\b(?:execute|default|select|return|then|else)|[=(])\s*e?'|\b(?:begin|then|else|loop)\s)\s*(set|reset|discard|listen|prepare)\s+(?:session\s+)?([^\s=;]*)`)
 	sessionObject  = pattern(`\btemp(?:orary)?\s+(?:table|view|recursive|sequence)\b|\binto\s+temp(?:orary)?\s+\w|\bpg_temp\.|advisory_lock|\bwith\s+hold\b|\bupdate\s+(?:pg_catalog\.)?pg_settings\b`)
 	setConfig      = pattern(`\bset_config"?\s*\(`)
 	literalName    = pattern(`^\s*'+([\w.]+)'+\s*(?:::\w+)?\s*,`)

@@ -43,7 +43,8 @@ func TestTraces(t *testing.T) {
 		"BEGIN IF a THEN RESET app.buyer; END IF; END":                named,
 		"BEGIN EXECUTE 'SET app.' || quote_ident($1) || ' TO 1'; END": unnamed,
 		"SELECT set_config($1, $2, $3)":                               unnamed,
-		"DISCARD ALL":                                                 unnamed,
+		"BEGIN q = concat('SET app.buyer = ', $1); EXECUTE q; END":    named,
+		"DISCARD ALL": unnamed,
 	} {
 		if got := TracesOf(code); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s leaves %+v, want %+v", code, got, want)

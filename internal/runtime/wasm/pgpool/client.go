@@ -136,7 +136,7 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 	span := lifespan{time.Duration(call.LifetimeMillis) * time.Millisecond, time.Duration(call.IdleMillis) * time.Millisecond}
 	first := firstCommand(call.Data)
 	wish := claim{borrower: borrower{number: call.Borrower.Request()}, transaction: first == sqltext.Begin, lifespan: span}
-	wish.goroutine, wish.keeps = call.Borrower.Goroutine(), call.Borrower.Keeps() && first != sqltext.Listen
+	wish.goroutine, wish.turn, wish.keeps = call.Borrower.Goroutine(), call.Borrower.Turn(), call.Borrower.Keeps() && first != sqltext.Listen
 	s, err := c.borrow(ctx, pool, wish)
 	if err != nil {
 		return err

@@ -62,13 +62,14 @@ const (
 	toWrapped        // the guest's, but for its ReadyForQuery
 	toCommit         // of a wrapped turn, which supplies that
 	toNode           // a Query
+	toHold           // likewise
 	toBaseline       // likewise
-	toRelease        // which ends with CommandComplete
+	toRelease        // which ends with CloseComplete
 	toParse          // which ends with ParseComplete
 )
 
-// mostPrepared bounds escort.prepared.
-const mostPrepared = 256
+// mostPrepared bounds escort.prepared. Behind a pooler, a Bind in a later turn fails if its unnamed Parse was longer than longestParse.
+const mostPrepared, longestParse = 256, 64 << 20
 
 func encode(messages ...pgproto3.FrontendMessage) (encoded []byte) {
 	for _, message := range messages {
@@ -80,10 +81,10 @@ func encode(messages ...pgproto3.FrontendMessage) (encoded []byte) {
 func query(text string) []byte { return encode(&pgproto3.Query{String: text}) }
 
 var (
-	// A Conn may be idle for as long as it likes, and the hold has no lock or snapshot.
-	hold = query("BEGIN; SET LOCAL " + idleSetting + " = 0")
-	// The release has no Sync, so the pooler never hears that the session is free.
-	release = encode(&pgproto3.Parse{Query: "COMMIT"}, &pgproto3.Bind{}, &pgproto3.Execute{})
+	// A Conn may be idle for as long as it likes. A row says that it listens, and the hold would keep its notifications back.
+	hold = query("BEGIN; SET LOCAL " + idleSetting + " = 0; SELECT FROM pg_listening_channels() LIMIT 1")
+	// The release has no Sync, so the pooler never hears that the session is free. It leaves no statement for a Bind of the guest's to run.
+	release = encode(&pgproto3.Parse{Query: "COMMIT"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Close{ObjectType: 'S'})
 )
 
 // outbound takes bytes from the guest, and returns those for the server.
@@ -97,7 +98,11 @@ func (e *escort) outbound(data []byte) (out []byte) {
 		}
 		piece := data[:min(len(data), e.out.Expected())]
 		out, data = append(out, piece...), data[len(piece):]
-		e.message = append(e.message, piece[:min(len(piece), maxMessageBytes-len(e.message))]...)
+		most := maxMessageBytes
+		if e.session.pooler != nil && bytes.HasPrefix(e.message, []byte("P")) {
+			most = longestParse
+		}
+		e.message = append(e.message, piece[:min(len(piece), most-len(e.message))]...)
 		e.out.Scan(piece, func(kind, _ byte) {
 			if e.read(kind); endsTurn(kind) {
 				out = e.endTurn(out)
@@ -120,7 +125,7 @@ func (e *escort) beginTurn(out, data []byte) []byte {
 	// PgBouncer loses count of what follows a COPY, so no hold can.
 	e.inTurn, e.wrapped = true, e.held && isLoneCopy(data)
 	if e.wrapped {
-		out = e.add(out, query(e.session.localLimits), toNode)
+		out = e.add(out, query("COMMIT; BEGIN;"+e.session.localLimits), toNode) // so that now() is not the hold's
 	} else if e.held {
 		out = e.add(out, release, toRelease)
 	}
@@ -152,14 +157,14 @@ func (e *escort) read(kind byte) {
 		e.traces.read(e.session, text, whole)
 		e.turn, e.unnamed = append(e.turn, sqltext.Commands(text)...), nil
 	case 'P':
-		name, text := string(field(e.message, 0)), string(field(e.message, 1))
+		name, text := string(field(e.message, 0)), string(field(e.message[:min(len(e.message), maxMessageBytes)], 1))
 		e.traces.read(e.session, text, whole)
 		delete(e.prepared, name)
 		if found := sqltext.Commands(text); len(found) > 0 && found[0] != sqltext.Other && len(e.prepared) < mostPrepared {
 			e.prepared[name] = found[0]
 		}
 		if name == "" {
-			if e.unnamed, e.replaced = nil, false; whole {
+			if e.unnamed, e.replaced = nil, false; whole || e.session.pooler != nil && len(e.message) < longestParse {
 				e.unnamed = bytes.Clone(e.message)
 			}
 		}
@@ -189,7 +194,7 @@ func (e *escort) endTurn(out []byte) []byte {
 	}
 	if e.began = (!e.inTx || mayFallShort) && e.traces.any && !e.listens; e.began {
 		if e.held = !e.inTx; e.held {
-			return e.add(out, hold, toNode)
+			return e.add(out, hold, toHold)
 		}
 		out = e.add(out, query("BEGIN"), toNode) // which does nothing within the guest's transaction
 	}
@@ -199,12 +204,20 @@ func (e *escort) endTurn(out []byte) []byte {
 	return out
 }
 
+func (e *escort) mustLetGo() bool {
+	return e.listens && e.held && len(e.replies) == 0 && !e.out.InMessage()
+}
+
 func (e *escort) payCommit(out []byte) []byte {
+	if e.mustLetGo() {
+		e.began, e.held = false, false
+		return e.add(out, query("COMMIT"), toNode)
+	}
 	if !e.owed || e.out.InMessage() {
 		return out
 	}
 	e.owed, e.began, e.held = false, true, true
-	return e.add(e.add(out, query("COMMIT"), toCommit), hold, toNode)
+	return e.add(e.add(out, query("COMMIT"), toCommit), hold, toHold)
 }
 
 // inbound takes bytes from the server, and returns those for the guest in their place. With owed, outbound has something to send.
@@ -224,7 +237,7 @@ func (e *escort) inbound(data []byte) (forGuest []byte, owed bool) {
 			forGuest = append(forGuest, piece...)
 		}
 	}
-	return forGuest, e.owed
+	return forGuest, e.owed || e.mustLetGo()
 }
 
 func (r reply) hides(kind byte) bool {
@@ -252,9 +265,11 @@ func (e *escort) arrived(kind, last byte) {
 		for len(e.replies) > 0 && (e.replies[0] == toRelease || e.replies[0] == toParse) {
 			e.replies = e.replies[1:]
 		}
+	case r == toHold && kind == 'D':
+		e.listens = true
 	case r == toBaseline && kind == 'D':
 		e.traces.noteBaseline(e.row[abi.MessageHeaderBytes:])
-	case r == toRelease && kind == 'C', r == toParse && kind == '1':
+	case r == toRelease && kind == '3', r == toParse && kind == '1':
 		e.replies = e.replies[1:]
 	case kind == 'Z':
 		e.replies, e.owed = e.replies[1:], e.owed || r == toWrapped

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/testkit/testenv"
@@ -96,5 +98,19 @@ func TestSlowReaderDoesNotPassForAFrozenNode(t *testing.T) {
 			time.Sleep(limit / 8)
 			slept += limit / 8
 		}
+	}
+}
+
+// A narrow one bounds what arrives in each round trip.
+func TestWindowIsNarrowOnlyWhileTheGuestIsBehind(t *testing.T) {
+	_, address := startOverTCP(t)
+	w := &lendAndSend(t, address, time.Hour).slot.session.window
+	after := func(wait time.Duration) (size int) {
+		w.read(time.Now().Add(-wait))
+		w.socket.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP) })
+		return size
+	}
+	if behind, waiting := after(-time.Minute), after(time.Second); behind != narrowBytes || waiting < 8<<20 {
+		t.Errorf("it is %d bytes for a guest that is behind, and %d for one that waits", behind, waiting)
 	}
 }

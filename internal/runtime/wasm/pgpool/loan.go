@@ -70,10 +70,12 @@ func (l *loan) receive() ([]byte, error) {
 	buffer := buffers.Get().(*[abi.MaxSessionBytes]byte)
 	defer buffers.Put(buffer)
 	for {
+		began := time.Now()
 		n, err := l.conn.Read(buffer[:])
 		if n == 0 {
 			return nil, err
 		}
+		l.slot.session.window.read(began)
 		data, owed := l.escort.inbound(buffer[:n]) // an error will come again
 		if owed {
 			if err := l.send(nil); err != nil {

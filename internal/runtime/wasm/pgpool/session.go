@@ -30,9 +30,6 @@ const (
 	outsideTx = 'I'
 
 	idleSetting = "idle_in_transaction_session_timeout"
-	// windowBytes bounds a socket's buffer. TCP tells the server of room only once a good part of that is free, and with
-	// a large one a guest that reads slowly would pass for a frozen node.
-	windowBytes = 128 << 10
 )
 
 var errStrangeAnswer = errors.New("the server's answer is not PostgreSQL's")
@@ -54,6 +51,7 @@ type session struct {
 	// localLimits are statements that do so for one transaction, and limit the wait for a node that reads nothing.
 	localLimits string
 	pooler      *pooler // nil if there is none
+	window      window
 }
 
 // reportedParameters are those that a server announces and a driver may rely on.
@@ -80,18 +78,19 @@ func connect(database, address, application string, idleLimit time.Duration, thr
 	if config.RuntimeParams["application_name"] == "" {
 		config.RuntimeParams["application_name"] = application
 	}
+	s := &session{address: address, opened: time.Now(), lifespan: lifespan{parsed.MaxConnLifetime, parsed.MaxConnIdleTime}}
 	dial := config.DialFunc
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
+		s.window = window{slow: idleLimit / 8}
 		if tcp, ok := conn.(*net.TCPConn); ok {
-			_ = tcp.SetReadBuffer(windowBytes) // fails only when closed
+			s.window.socket, _ = tcp.SyscallConn() // fails only when closed
 		}
 		return rawio.Wrap(conn.(rawio.Socket)), nil
 	}
-	s := &session{address: address, opened: time.Now(), lifespan: lifespan{parsed.MaxConnLifetime, parsed.MaxConnIdleTime}}
 	s.execMode = parsed.ConnConfig.DefaultQueryExecMode
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		s.PgConn = conn

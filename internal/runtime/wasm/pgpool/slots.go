@@ -32,6 +32,7 @@ type slot struct {
 	holder    borrower  // zero unless lent
 	lasting   bool      // its holder may want a second session before it gives this one back
 	goroutine uint32    // of its holder
+	turn      uint32    // likewise; see abi.Borrower
 	// keptUntil is zero unless it is lent to a transaction or a Conn. One that lasts beyond it, as a leader's does, is not waited for.
 	keptUntil time.Time
 
@@ -52,6 +53,7 @@ type claim struct {
 	borrower    borrower // zero if the slot is only to be opened
 	transaction bool     // its first statement begins one
 	goroutine   uint32
+	turn        uint32
 	keeps       bool          // it is for a transaction or a Conn
 	keepsFor    time.Duration // see slot.keptUntil
 	// impatient means that it has waited for about as long as connecting takes.
@@ -94,24 +96,28 @@ func (ss *slots) take(c claim, now time.Time) (s *slot, wasIdle time.Duration, i
 	}
 	wasIdle, inherited = now.Sub(s.idleSince), s.tenant != c.tenant
 	s.tenant, s.idleSince, s.holder, s.lasting = c.tenant, time.Time{}, c.borrower, lasting
-	if s.goroutine, s.keptUntil = c.goroutine, (time.Time{}); c.keeps {
+	if s.goroutine, s.turn, s.keptUntil = c.goroutine, c.turn, (time.Time{}); c.keeps {
 		s.keptUntil = now.Add(c.keepsFor)
 	}
 	return s, wasIdle, inherited
 }
 
 // othersKeepTheRest reports whether other goroutines keep all slots but the last, which any of them may yet need.
+// A request's second claim may be that very need.
 func (ss *slots) othersKeepTheRest(c claim, now time.Time) bool {
-	kept := 0
+	kept, own := 0, 0
 	for _, s := range ss.all {
 		if s.holder == c.borrower && s.goroutine == c.goroutine {
 			return false
+		}
+		if s.holder == c.borrower && s.turn == c.turn && c.turn != 0 {
+			own++
 		}
 		if s.holder.client != nil && now.Before(s.keptUntil) {
 			kept++
 		}
 	}
-	return kept >= max(c.tenant.bound-1, 1)
+	return own != 1 && kept >= max(c.tenant.bound-1, 1)
 }
 
 func (ss *slots) lastingHolders() int {

@@ -90,3 +90,16 @@ func TestTheLastSlotIsKeptFromAnotherGoroutinesTransaction(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastSlotGoesToAGoroutineThatATransactionMayWaitFor(t *testing.T) {
+	var ss slots
+	first, second := new(Client), new(Client)
+	granted := func(c *Client, turn, goroutine uint32) bool {
+		wish := claim{tenant: tenant{bound: 3}, borrower: borrower{client: c}, turn: turn, goroutine: goroutine, transaction: true, keeps: true, keepsFor: time.Second}
+		s, _, _ := ss.take(wish, start)
+		return s != nil
+	}
+	if !granted(first, 1, 1) || !granted(second, 1, 1) || granted(first, 2, 2) || !granted(first, 1, 3) {
+		t.Error("the last slot should go to the same request, and not to a later one")
+	}
+}

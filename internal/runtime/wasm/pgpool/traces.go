@@ -1,6 +1,7 @@
 package pgpool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -43,21 +44,26 @@ func (h *habits) learn(t sqltext.Traces) {
 type pooler struct {
 	habits *habits
 	// noTransactions is so of PgBouncer in statement mode, where nothing can hold a session.
-	noTransactions bool
-	functions      string // the value of functionsStamp when they were read
-	unnamed        bool   // one of them computes a setting's name
+	noTransactions      bool
+	stamp               string // an expression that changes with the stored functions
+	functions, settings string // its value, and that of settingsStamp, when the session was opened
+	unnamed             bool   // one of them computes a setting's name, or they cannot be read
 }
 
 const (
 	// Lower numbers are PostgreSQL's own.
 	storedFunctions = "FROM pg_proc WHERE oid >= 16384"
 	functionsStamp  = "(SELECT coalesce(sum(xmin::text::bigint), 0) " + storedFunctions + ")"
+	// PgBouncer sets these for each client, but only in those of its sessions where they differ.
+	tracked       = "'{application_name,client_encoding,DateStyle,TimeZone,standard_conforming_strings,role,session_authorization}'::text[]"
+	settingsStamp = "(SELECT string_agg(name || '=' || current_setting(name), ',' ORDER BY name) FROM (SELECT name " + changedSettings +
+		" UNION SELECT unnest(" + tracked + ")) AS settings)"
 )
 
 var errNoTransactions = errors.New("the pooler allows no transactions")
 
-// meet reads the stored functions, since any statement may run them.
-func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
+// readFunctions is needed since any statement may run them.
+func (p *pooler) readFunctions(ctx context.Context, conn *pgconn.PgConn) error {
 	const bodies = `SELECT ` + functionsStamp + `;
 		SELECT left(CASE prosrc WHEN '' THEN pg_get_functiondef(oid) ELSE prosrc END, 250000) ` + storedFunctions // within maxMessageBytes
 	results, err := conn.Exec(ctx, bodies).ReadAll()
@@ -67,7 +73,7 @@ func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
 	if len(results) == 0 || len(results[0].Rows) != 1 {
 		return errStrangeAnswer
 	}
-	p.functions = string(slices.Concat(results[0].Rows[0]...))
+	p.stamp, p.functions = functionsStamp, string(slices.Concat(results[0].Rows[0]...))
 	for _, result := range results[1:] {
 		for _, body := range slices.Concat(result.Rows...) {
 			traces := sqltext.TracesOf(string(body))
@@ -75,8 +81,22 @@ func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
 			p.unnamed = p.unnamed || traces.Unnamed
 		}
 	}
-	if p.noTransactions {
-		return nil
+	return nil
+}
+
+func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
+	facts, err := lastRow(ctx, conn, "SELECT has_table_privilege('pg_proc', 'SELECT'), "+settingsStamp, 2)
+	if err != nil {
+		return err
+	}
+	if p.stamp, p.settings = "''", facts[1]; facts[0] == "t" {
+		err = p.readFunctions(ctx, conn)
+	} else {
+		p.unnamed = true
+		p.habits.learn(sqltext.Traces{Any: true})
+	}
+	if err != nil || p.noTransactions {
+		return err
 	}
 	const protocolViolation = "08P01"
 	err = conn.Exec(ctx, "BEGIN").Close()
@@ -84,6 +104,20 @@ func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
 		return errNoTransactions
 	}
 	return errors.Join(err, conn.Exec(ctx, "COMMIT").Close())
+}
+
+func lastRow(ctx context.Context, conn *pgconn.PgConn, text string, columns int) (row []string, err error) {
+	results, err := conn.Exec(ctx, text).ReadAll()
+	if err != nil || len(results) == 0 {
+		return nil, cmp.Or(err, errStrangeAnswer)
+	}
+	for _, value := range slices.Concat(results[len(results)-1].Rows...) {
+		row = append(row, string(value))
+	}
+	if len(row) != columns {
+		return nil, errStrangeAnswer
+	}
+	return row, nil
 }
 
 // loanTraces are what one loan may have left in a pooler's session.
@@ -157,21 +191,20 @@ func (p *pooler) clean(ctx context.Context, conn *pgconn.PgConn, inTransaction b
 	if t.any {
 		start += "BEGIN;"
 	}
-	results, err := conn.Exec(ctx, start+t.undo+cleaning+"SELECT pg_backend_pid(), "+functionsStamp).ReadAll()
+	settings := settingsStamp
+	if t.undo != "" {
+		settings = "''"
+	}
+	facts, err := lastRow(ctx, conn, start+t.undo+cleaning+"SELECT pg_backend_pid(), "+p.stamp+", "+settings, 3)
 	if err != nil {
 		return err
 	}
-	if len(results) == 0 {
-		return errStrangeAnswer
-	}
-	facts := slices.Concat(results[len(results)-1].Rows...)
-	if len(facts) != 2 {
-		return errStrangeAnswer
-	}
-	switch sameFunctions := string(facts[1]) == p.functions; {
-	case sameFunctions && !t.any:
+	unforeseen := t.undo == "" && facts[2] != p.settings // as by a function in C
+	p.habits.learn(sqltext.Traces{Any: unforeseen})
+	switch asExpected := facts[1] == p.functions && !unforeseen; {
+	case asExpected && !t.any:
 		return nil
-	case sameFunctions && !t.unknown && (!t.settings || string(facts[0]) == t.process):
+	case asExpected && !t.unknown && (!t.settings || facts[0] == t.process):
 		return conn.Exec(ctx, "COMMIT").Close()
 	case t.any:
 		start = ""
