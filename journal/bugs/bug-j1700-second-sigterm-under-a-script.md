@@ -18,3 +18,5 @@ once, and under the first process too.
 **Test.** `TestProcessesThatAServerStillNeedsOutlastItsStartScript` has a relay, and its server now dies of a second signal.
 
 **Cost.** A foreground command whose input is redirected is taken for one in the background, and the reverse holds for `<&0 &`.
+
+A second model found the same, by itself.

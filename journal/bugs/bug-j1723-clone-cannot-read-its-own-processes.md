@@ -7,3 +7,8 @@ Open. Found by a model testing the fixes from outside. It is a regression. A ser
 
 **Cause.** Since e3e8bb55, `criu.Seclude` gives restored processes a saved group that nobody has. The kernel holds that against the
 clone's other processes too.
+
+**Why it stays.** A program that the clone has started and the machine's account have the same ids, so the kernel cannot let in only
+one of them. Undoing K45's fix would open buyers' data to that account again, which is worse. A descriptor that is inherited works.
+
+**Test.** `TestChildOfAnImagesCloneOpensItsParentsDescriptor`, an expected failure.

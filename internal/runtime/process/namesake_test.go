@@ -111,3 +111,16 @@ answer = subprocess.Popen([sys.executable, "-uc", "import signal; print(1); sign
 		checkClosedToNobody(bug.Errorf, child)
 	}
 }
+
+func TestChildOfAnImagesCloneOpensItsParentsDescriptor(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J1723")
+	s := warmImage(t, v1.Config{User: "1234"}, "import subprocess, sys, tempfile")
+	got := ask(t, s.clone(s.whole()), python(`file = tempfile.TemporaryFile()
+answer = subprocess.run([sys.executable, "-c", f"open('/proc/{os.getpid()}/fd/{file.fileno()}')"], capture_output=True, text=True).stderr`))
+	if strings.Contains(got, "PermissionError") {
+		bug.Errorf("%s", got)
+	} else if got != "" {
+		t.Error(got)
+	}
+}

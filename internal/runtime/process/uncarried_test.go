@@ -116,6 +116,18 @@ while len(made) < 2: time.sleep(0.01)`)
 	expect(t, s.clone(s.whole()), `libc.timer_settime(made[1], 0, (ctypes.c_long * 4)(0, 0, 0, 1), None); answer = fired.wait(20)`, "True")
 }
 
+func TestReplicaWithAnotherHTTPServerRunsAChildThatMayReadNothing(t *testing.T) {
+	t.Parallel()
+	fn, artifact := unrulyFolder(t, "pass")
+	fn.Command = []string{testenv.Tool(t, "node"), "-e", `const flags = ['--permission', '--experimental-permission'].filter((f) => process.allowedNodeEnvironmentFlags.has(f));
+const run = () => require('child_process').spawnSync(process.execPath, [...flags.slice(0, 1), '-e', '0']).status;
+require('net').createServer((c) => c.on('error', () => {}).once('data', () => c.end('HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n' + run()))).listen(8080);`}
+	s := packaged(t, fn, artifact)
+	if status := ask(t, s.replica(s.whole()), drawPath); status != "0" {
+		t.Errorf("the child exited with %s", status)
+	}
+}
+
 func TestWorkerOfNodeKeepsItsOwnLimit(t *testing.T) {
 	const server = `import { Worker } from 'worker_threads'; import http from 'http'; import net from 'net'; import v8 from 'v8';
 const job = "require('worker_threads').parentPort.postMessage(require('v8').getHeapStatistics().heap_size_limit)";

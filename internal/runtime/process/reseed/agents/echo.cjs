@@ -61,11 +61,11 @@ function takeFromEarlierRequest(socket, request) {
   if (earlier && socket[direct]) earlier.socket = new Proxy(socket, spent);
 }
 
-// What a server starts may not be allowed to read this file, or the one beside it.
+// What a server starts may not be allowed to read this file.
 let inherited = true;
 function leaveChildrenAlone() {
   if (inherited && process.env.NODE_OPTIONS) {
-    process.env.NODE_OPTIONS = process.env.NODE_OPTIONS.replace(`--require ${__filename}`, '').replace(`--require ${__dirname}/heaps.cjs`, '');
+    process.env.NODE_OPTIONS = process.env.NODE_OPTIONS.replace(`--require ${__filename}`, '');
   }
   inherited = false;
 }

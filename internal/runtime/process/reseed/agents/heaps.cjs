@@ -21,3 +21,14 @@ if (String(flags) === `--max-old-space-size=${megabytes}` && syncBuiltinESMExpor
   });
   syncBuiltinESMExports();
 }
+
+// What a server starts may not be allowed to read this file. A launcher such as npm takes no connection, and passes it on.
+if (parseInt(process.versions.node, 10) >= 20 && !process.versions.bun && !process.versions.deno) {
+  const channels = require('diagnostics_channel');
+  channels.subscribe('net.server.socket', function leaveChildrenAlone() {
+    process.nextTick(channels.unsubscribe, 'net.server.socket', leaveChildrenAlone);
+    if (process.env.NODE_OPTIONS) {
+      process.env.NODE_OPTIONS = process.env.NODE_OPTIONS.replace(`--require ${__filename}`, '');
+    }
+  });
+}
