@@ -122,13 +122,13 @@ func TestLoweredLimitCountsWhatOtherNodesOpenedBefore(t *testing.T) {
 	fleet := start(t, 2)
 	early, late := New(t.Context(), fleet[0].Catalog), New(t.Context(), fleet[1].Catalog)
 	releases := take(t, early, 1000, 7)
-	take(t, late, 10, 2)
-	take(t, early, 10, 1)
+	release := take(t, late, 10, 3)[0]
 	expectFull(t, late, 10)
-	expectFull(t, early, 10)
 	releases[0]()
 	take(t, late, 10, 1)
-	expectFull(t, late, 10)
+	release()
+	take(t, early, 10, 1)
+	expectFull(t, early, 10)
 }
 
 func TestWithoutEtcdANodeUsesWhatItHolds(t *testing.T) {
