@@ -34,7 +34,11 @@ func (s *Sizer) HeldAfter() time.Duration {
 	if s.startsLate() {
 		return max(least, s.patience()/2)
 	}
-	return max(least, min(s.start, (s.patience()-s.start)/4))
+	slack := (s.patience() - s.start) / 4
+	if s.start >= SlowStart { // or the wait for a sign of slowness would use up the time for the start
+		least = min(least, max(slack, tolerance, 2*s.Duration()))
+	}
+	return max(least, min(s.start, slack))
 }
 
 // OverdueAfter is the age at which an open request shows that the pace is wrong.
