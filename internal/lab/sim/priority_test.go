@@ -118,7 +118,7 @@ func unfairness(t *testing.T, s *scenario.Scenario) (found []string) {
 		flaw("the higher priority still loses %.1f%%", lostButForAge(urgent))
 	}
 	a, b := figures[first.Name].Seconds[last].Instances, figures[second.Name].Seconds[last].Instances
-	if odd := len(w.sites); a < least || a > max(least, b)+odd || b > a+odd || a+b < first.Quota/3 {
+	if odd := len(w.sites); a < least || a > max(least, b)+odd || b > a+odd || a+b < first.Quota/2 {
 		flaw("the equals end with %v and %v of %d, beside %v", a, b, first.Quota, figures["urgent"].Seconds[last].Instances)
 	}
 	flaps := slices.DeleteFunc(slices.Clone(w.events), func(e loggedEvent) bool {

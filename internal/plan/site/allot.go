@@ -242,6 +242,8 @@ func (s *survey) foreseeNeed(endTime time.Duration) float64 {
 		return 0
 	case s.coresFull:
 		return s.need - s.reserve
+	case s.startsSlowly():
+		return min(max(demand.Staff(busy), min(busy/tuning.SlowStartFill, s.need-s.reserve)), float64(s.fn.Quota))
 	}
 	return min(max(demand.Staff(busy), s.need-s.reserve-chance), float64(s.fn.Quota))
 }
