@@ -209,6 +209,8 @@ type Outlook struct {
 	Canaries int `cbor:",omitempty"`
 	// Overdue are starts that have taken far longer than usual. They are not among Starting.
 	Overdue int `cbor:",omitempty"`
+	// Retry asks this site, and in an order this node, to give up one of those.
+	Retry bool `cbor:",omitempty"`
 	// Departing is as in SiteSummary.
 	Departing int `cbor:",omitempty"`
 	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.

@@ -13,3 +13,8 @@ instances, and they cannot take that room back. Instances that are ready for a `
 **Tests.** `TestCalleeTakesTheRoomOfItsCallersIdleHold`.
 
 **Cost.** A held total dips by what its callees need, if the fleet is full.
+
+Open for a caller's `min` or window that has filled all room before the first call comes. `--room` is a bound, and the ready
+instances of a `min` are promised to stay, so no place is left that the callee may take. Letting it take one was built, and withdrawn
+for that promise. Keeping a place empty would break the same promise, also where the callee is never called. Give the callee a `min`
+too. `TestCalleeRunsThoughItsCallersMinFillsTheRoom` is the expected failure.

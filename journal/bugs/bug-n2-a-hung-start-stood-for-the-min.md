@@ -13,5 +13,10 @@ turn to other nodes.
 **Tests.** `TestFunctionComesBackThoughItsStartsHang`, `TestOverdueStartsGetOneTrialAndEndWhenItOvertakesThem` and
 `TestStartThatIsOnlySlowGetsItsTimeAtAFullQuota`.
 
-**Left open.** With no right to spare, a hung start keeps its function down until `warmup_timeout`. Giving it up sooner also killed
-slow starts, and was withdrawn.
+**With no right to spare,** a hung start still kept its function down until `warmup_timeout`. Letting each node give its starts up
+killed slow ones over and over ([J1361](bug-j1361-slow-starts-are-all-given-up.md)). Now the lead decides: if overdue starts have
+every right while requests come, one is given up, and no other until an instance has been ready.
+`TestOneStartIsTriedAgainIfHungOnesHaveEveryRight` shows that bound.
+
+**Cost.** At a quota of 1, a start that was only slow loses its first 10 s, or five usual times, and 2 s more. If the second hangs
+too, it has until `warmup_timeout`, since the manifest allows a start that long. A node of a219218a gives nothing up.

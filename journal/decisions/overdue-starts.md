@@ -17,7 +17,8 @@ These were judged by reasoning, and not built. What was chosen:
 - An overdue trial is given up for another, which gets twice as long.
 
 At first a start was also given up if it had the only place for a trial. That cured a hang at a quota of 1, but killed starts that
-were only slow, on node after node ([J1361](../bugs/bug-j1361-slow-starts-are-all-given-up.md)). It was withdrawn.
+were only slow, on node after node ([J1361](../bugs/bug-j1361-slow-starts-are-all-given-up.md)). It was withdrawn. No node could know
+that another had tried already, so the lead now picks one start, once, and only while requests are refused.
 
 In the simulator, a function with a quota of 8 and a `min` of 0 or 1 loses nothing from 30 s after its instances die, whether
 one start hangs or all those of one node. A canary's starts are never overdue, since they hold back only the canary.

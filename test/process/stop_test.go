@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // keepsItsConnection leaves the connection open in the clone, as a pool does.
@@ -109,5 +110,6 @@ func TestRestartedNodeKeepsItsNewConnectionsWithinTheLimit(t *testing.T) {
 	held, err := listener.Accept()
 	check(t, err)
 	defer held.Close()
+	testenv.KnownBug(t, "K75").Errorf("the host has accepted %v under a limit of 1, and has yet to close %v", held.RemoteAddr(), busy.RemoteAddr())
 	check(t, differs(python(t, node.GatewayURL(), connect), "refused"))
 }

@@ -20,6 +20,7 @@ import (
 type market struct {
 	seed      uint64
 	sites     string
+	rtt       string // between them, if they are not near
 	room      int
 	seconds   int
 	replicas  bool
@@ -36,12 +37,12 @@ func (m market) world(t *testing.T) *world {
 	t.Helper()
 	text := fmt.Sprintf(`name: market
 seed: %d
-fleet: {sites: %s, site_link_mbit: 10000, node_link_mbit: 10000, site_rtt_ms: [5, 10], node_rtt_ms: 0.2,
+fleet: {sites: %s, site_link_mbit: 10000, node_link_mbit: 10000, site_rtt_ms: %s, node_rtt_ms: 0.2,
   link_slots: 16, instances_per_node: %d, node_memory_mb: 8192}
 deadline_ms: 1000
 score: [%d, %d]
 functions:
-`, m.seed+1, m.sites, m.room, m.seconds-5, m.seconds)
+`, m.seed+1, m.sites, cmp.Or(m.rtt, "[5, 10]"), m.room, m.seconds-5, m.seconds)
 	for _, f := range m.functions {
 		traffic := ""
 		if f.rps > 0 {
@@ -139,7 +140,6 @@ func TestRightsMoveBetweenTheOtherNodesWhileOneIsDrained(t *testing.T) {
 
 func TestFunctionComesBackThoughItsStartsHang(t *testing.T) {
 	t.Parallel()
-	lostAtAFullQuota := 0.0
 	for _, sites := range []string{"[3]", "[1, 1, 1]"} {
 		for _, quota := range []int{1, 8} {
 			for _, least := range []int{0, 1} {
@@ -166,9 +166,7 @@ func TestFunctionComesBackThoughItsStartsHang(t *testing.T) {
 						}
 					})
 					w.mustPlay(t)
-					if lost := w.report().Functions["shop"].LostPct; quota == 1 && first != nil {
-						lostAtAFullQuota = max(lostAtAFullQuota, lost)
-					} else if first == nil || lost > 0 || hung > 0 && !wholeNode {
+					if lost := w.report().Functions["shop"].LostPct; first == nil || lost > 0 || hung > 0 && !wholeNode {
 						t.Errorf("in %s with quota %d and min %d, where all of one node's starts hang is %v: %.0f%% are lost after 30 s, and %d starts hang on",
 							sites, quota, least, wholeNode, lost, hung)
 					}
@@ -176,8 +174,93 @@ func TestFunctionComesBackThoughItsStartsHang(t *testing.T) {
 			}
 		}
 	}
-	if known := testenv.KnownBug(t, "N2"); lostAtAFullQuota > 0 {
-		known.Errorf("with the only right on a hung start, %.0f%% are lost after 30 s", lostAtAFullQuota)
+}
+
+func TestOneStartIsTriedAgainIfHungOnesHaveEveryRight(t *testing.T) {
+	t.Parallel()
+	for _, sites := range []string{"[3]", "[1, 1, 1]"} {
+		for _, quota := range []int{1, 3} {
+			w := market{sites: sites, room: 4, seconds: 70, replicas: true, functions: []stall{{name: "shop", quota: quota, serviceMS: 5, rps: 3}}}.world(t)
+			w.minimums = map[string]int{"shop": quota}
+			starts, begun := 0, 0
+			w.atSecond(10, func() {
+				w.startHangs = func(*deployment) bool { starts++; return true }
+				for n := range w.nodes {
+					for _, in := range slices.Clone(n.deployments[0].core.All()) {
+						in.Process.(*instance).die("it was killed", instanceFailed)
+					}
+				}
+			})
+			w.atSecond(69, func() { begun, w.startHangs = starts, nil })
+			if w.mustPlay(t); begun != quota+1 {
+				t.Errorf("in %s with a quota of %d, %d starts began", sites, quota, begun)
+			}
+		}
+	}
+}
+
+// The quotas are those that docs/operations.md advises. The lost site's buyers all move to the quietest one.
+func TestChainOverDistantSitesRecoversFromALostSite(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 3, 18, 29} {
+		w := market{seed: seed, sites: "[2, 2, 2]", rtt: "[30, 50]", room: 16, seconds: 30, functions: []stall{
+			{name: "checkout", calls: "pricing, seats", quota: 27, serviceMS: 40, rps: 200},
+			{name: "pricing", quota: 9, serviceMS: 20},
+			{name: "seats", quota: 6, serviceMS: 12},
+		}}.world(t)
+		stranded, turn := 0, 0
+		w.atSecond(9, func() { w.functions[0].Service *= 2 })
+		w.atSecond(12, func() { w.functions[0].Service /= 2 })
+		w.atSecond(15, func() {
+			for _, parcel := range slices.Concat(w.functions[0].parcels[:2]...) {
+				stranded += parcel.Count
+			}
+			w.loseSite()
+			w.steer = func(a *scenario.Arrival) {
+				if a.Site == 0 {
+					turn++
+					a.Site, a.Node = 2, 4+turn%2
+				}
+			}
+		})
+		w.mustPlay(t)
+		if lost := w.report().Functions["checkout"].LostPct; lost > 1 || stranded > 9 {
+			t.Errorf("seed %d: the site strands %d of 27 rights after a slow moment, and %.1f%% of the checkouts are lost", seed, stranded, lost)
+		}
+	}
+}
+
+func TestCalleeRunsThoughItsCallersMinFillsTheRoom(t *testing.T) {
+	t.Parallel()
+	bug, w := testenv.KnownBug(t, "N15"), market{sites: "[2]", room: 3, seconds: 25, functions: []stall{
+		{name: "checkout", calls: "pricing", quota: 12, serviceMS: 20, rps: 10},
+		{name: "pricing", quota: 12, serviceMS: 5},
+	}}.world(t)
+	w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 8 * time.Second}, {At: 9 * time.Second, Rate: 10}, {At: 25 * time.Second, Rate: 10}}
+	w.minimums = map[string]int{"checkout": 6}
+	if w.mustPlay(t); readyInFleet(w.functions[0]) != 6 {
+		t.Fatal("the min is not met")
+	}
+	if lost := w.report().Functions["checkout"].LostPct; lost > 0 {
+		bug.Errorf("%.0f%% of the checkouts are lost", lost)
+	}
+}
+
+func TestScaleOutMeetsItsDeadlineOnStarvedCores(t *testing.T) {
+	t.Parallel()
+	bug, w := testenv.KnownBug(t, "K35"), market{sites: "[2]", room: 8, seconds: 60, functions: []stall{{name: "shop", quota: 16, serviceMS: 5, rps: 1}}}.world(t)
+	o := w.Options
+	o.Costs.Cores, o.Costs.Speed = 1, 0.002
+	w, ended := newWorld(o), false
+	w.atSecond(1, func() {
+		w.scale(&scaleRequest{fn: w.functions[0], instances: 16, done: func(ready int, failure string) {
+			if ended = true; ready < 16 {
+				bug.Errorf("%d of 16 are ready: %s", ready, failure)
+			}
+		}}, forGood)
+	})
+	if err := w.play(t.Context()); err != nil || !ended {
+		t.Errorf("the scale-out was reported is %v, and the run ended with %v", ended, err)
 	}
 }
 

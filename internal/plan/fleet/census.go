@@ -32,6 +32,9 @@ type function struct {
 	rightsSufficedAt time.Duration // see planOverflow
 
 	visits plan.Visits
+	levels map[string]demand.Level // by site; see measureLoads
+
+	retriedAt time.Duration // see planRetry
 
 	// See needsStandIn.
 	standIn       bool
@@ -61,7 +64,8 @@ type counted struct {
 	load  float64 // busy instances that it is expected to carry soon
 	plan  plan.SitePlan
 
-	staged int // its part of Function.Staged
+	steady float64 // instances that its own requests have kept busy of late, in a chain of calls
+	staged int     // its part of Function.Staged
 }
 
 func (p *Planner) census(in Input, fn *plan.Function) *census {
@@ -150,6 +154,8 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	c.planSpill()
 	c.planImports(hold)
 	c.planStandbyImports()
+	c.planRetry()
+	c.measureLoads()
 	c.planMost()
 	c.moveRights(hold)
 	for _, s := range c.counted {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -30,6 +31,21 @@ func (c *census) limitExposure(accounts []quota.Account) {
 	}
 }
 
+// measureLoads follows each site's load over seconds. A small callee's rate of the moment is too noisy to move its few rights by.
+func (c *census) measureLoads() {
+	if !c.chained {
+		return
+	}
+	if c.levels == nil {
+		c.levels = map[string]demand.Level{}
+	}
+	for _, s := range c.counted {
+		level := c.levels[s.name]
+		s.steady = level.Mean(c.Now, s.Entry) * c.calmService.Seconds()
+		c.levels[s.name] = level
+	}
+}
+
 // planMost keeps a site from drawing rights that the others would need after its loss. In a chain of
 // calls, a slow moment anywhere below reads as more demand, and the instances that it brought would stay.
 func (c *census) planMost() {
@@ -38,7 +54,7 @@ func (c *census) planMost() {
 	}
 	var now, soon float64
 	for _, s := range c.counted {
-		now, soon = now+s.Entry.Once*c.calmService.Seconds(), soon+s.busy(2*tuning.RebalanceEvery, c.calmService)
+		now, soon = now+s.Entry.Once*c.calmService.Seconds(), soon+max(s.steady, s.busy(2*tuning.RebalanceEvery, c.calmService))
 	}
 	nodes, rights := c.nodes(), c.outlook.FleetHeld
 	expendable := rights - int(math.Ceil(soon/tuning.SurvivorsFill))

@@ -132,12 +132,13 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		return moves
 	}
 	apply(moves)
+	spendable := func(s *counted, rights int) int { return min(rights, max(s.Spendable, s.Pins.Startable)) }
 	round := func(need, keep func(*counted) int) []quota.Move {
 		var donors, takers []quota.Move
 		for _, s := range c.counted {
 			has := held[s.name]
 			least := max(keep(s), s.plan.Outlook.Floor, s.staged, s.Rights-int(math.Ceil(tuning.RecallShare*float64(s.Rights))))
-			if short := min(need(s), max(s.Spendable, s.Pins.Startable)) - has; short > 0 && has >= s.Rights {
+			if short := min(need(s), cmp.Or(s.plan.Most, math.MaxInt)) - has; short > 0 && has >= s.Rights {
 				takers = append(takers, quota.Move{To: s.name, Count: short})
 			} else if has > least {
 				donors = append(donors, quota.Move{From: s.name, Count: has - least})
@@ -146,17 +147,35 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		return apply(quota.Pair(donors, takers))
 	}
 	if len(hold.Nodes) > 0 {
-		return round(func(s *counted) int { return s.plan.Outlook.Floor }, func(*counted) int { return 0 })
+		return round(func(s *counted) int { return spendable(s, s.plan.Outlook.Floor) }, func(*counted) int { return 0 })
 	}
 	own := func(s *counted) float64 { return demand.Staff(s.busy(0, cmp.Or(s.Service, c.outlook.Service))) }
 	// A caller is as slow as its calls, and those would go to another site if a callee lost its rights.
 	recalled := round(
-		func(s *counted) int { return s.Want },
+		func(s *counted) int { return spendable(s, s.Want) },
 		func(s *counted) int { return s.Rights - s.Sluggish*btoi(!c.chained) },
 	)
-	return append(recalled, round(
-		func(s *counted) int { return int(own(s) * (1 - tuning.OwnMargin)) },
+	recalled = append(recalled, round(
+		func(s *counted) int { return spendable(s, int(own(s)*(1-tuning.OwnMargin))) },
 		func(s *counted) int { return int(math.Ceil(own(s)*(1+tuning.OwnMargin))) + 1 },
+	)...)
+	if !c.chained {
+		return recalled
+	}
+	// A callee that lacks a single right sends calls to another site, and fills its callers with waiting. Its holders need
+	// not have room: a site copies the image to a further node only once it has the rights.
+	carrying := func(busy float64) int { return int(math.Ceil(busy / tuning.Utilization)) }
+	recalled = append(recalled, round(
+		func(s *counted) int { return min(carrying(s.steady), s.Room) * btoi(s.Entry.Active() && s.Useful > 0) },
+		func(s *counted) int {
+			return max(1, carrying((1+2*tuning.OwnMargin)*max(s.steady, s.busy(0, c.calmService))))
+		},
+	)...)
+	// Nodes start instances for their own queues, so a site's rights beyond its limit may never fall idle.
+	nodes := c.nodes()
+	return append(recalled, round(
+		func(s *counted) int { return spendable(s, quota.SiteShare(c.outlook.FleetHeld, c.nodesOf(s), nodes)) },
+		func(s *counted) int { return cmp.Or(s.plan.Most, held[s.name]) },
 	)...)
 }
 

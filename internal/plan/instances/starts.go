@@ -127,6 +127,10 @@ func (p *Pool) tendOverdue(want int) int {
 			p.abandon(in, hung)
 		}
 	}
+	retried := p.host.Now() < p.stalledUntil || slices.ContainsFunc(p.all, func(in *Instance) bool { return in.abandoned })
+	if p.Fleet.Retry && !retried && p.starting == 0 {
+		p.abandon(p.all[slices.IndexFunc(p.all, func(in *Instance) bool { return in.overdue })], hung)
+	}
 	if needed {
 		return max(want, p.ready+1)
 	}

@@ -255,7 +255,10 @@ func (s *survey) decide(orders [][]plan.Order) {
 	s.moveRights()
 	s.trackScaleOut()
 	common, toStay := s.routes(), s.plan.Outlook.Stay
-	for _, n := range s.members {
+	retrying := slices.IndexFunc(s.members, func(n *surveyed) bool { return n.Stalled }) // which it remains for a while after giving up
+	for i, n := range s.members {
+		outlook := s.plan.Outlook
+		outlook.Retry = outlook.Retry && i == retrying
 		stay := toStay > 0 && n.lone()
 		toStay -= btoi(stay)
 		routes := common
@@ -265,7 +268,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 		}
 		orders[n.index] = append(orders[n.index], plan.Order{
 			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
-			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(), Allotment: n.allotment,
+			Routes: routes, Outlook: outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(), Allotment: n.allotment,
 			Unhurried: s.unhurried(n), Stay: stay,
 		})
 	}
