@@ -191,6 +191,8 @@ func TestLoneVoterIsUpgradedWhileAMemberIsDown(t *testing.T) {
 	must(t, a.putRaw(t, memberKey("v0"), encode(record)))
 	c.reboot(a)
 	c.voters[0].await("open")
+	_, err := a.Begin(patient(t)) // for the view to show the voter's new format
+	must(t, err)
 	a.publish(t, 1)
 }
 
