@@ -59,7 +59,7 @@ type HostReads struct {
 	// Of answers that the node cannot read, as under TLS, it knows only the total size and the longest.
 	Bytes        int64 `json:"bytes,omitempty"`
 	LongestBytes int64 `json:"longest_bytes,omitempty"`
-	// Needed says that the server has been seen to stop if it cannot reach the host.
+	// Needed says that the server has been seen to stop if it cannot reach its hosts.
 	Needed bool `json:"needed,omitempty"`
 }
 

@@ -39,7 +39,8 @@ func (dr *drainer) watchPermits(ctx context.Context) {
 				}
 				late := !neededSince[f].IsZero() && time.Since(neededSince[f]) > 2*spec.Start.Took+permitSlack
 				for host, at := range fullAt {
-					inTheWay = inTheWay || late && time.Since(at) < permitSlack && outbound.LimitOf(spec.ConnectionLimits, host) > 0
+					_, opens := spec.Start.Reads[host] // a start that does not connect there fails for another reason
+					inTheWay = inTheWay || opens && late && time.Since(at) < permitSlack && outbound.LimitOf(spec.ConnectionLimits, host) > 0
 				}
 				f.rules.SetInTheWay(inTheWay)
 			}

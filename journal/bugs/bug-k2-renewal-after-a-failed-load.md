@@ -11,7 +11,7 @@ their data.
 
 **Fix.** It shows both directions to [the record of a start](../decisions/evidence-for-unwatched-starts.md), which reads HTTP/1,
 HTTP/2, gRPC, PostgreSQL, MySQL and Redis's errors. Answers that it cannot read are doubted once their size changes. The node then
-starts the server again with that host withheld, and publishes only if the server does not become ready without it.
+starts the server again with all hosts withheld, and publishes only if the server does not become ready without them.
 
 **Tests.** `TestRenewalThatIsAnsweredWithAnErrorTakesNoDataFromRunningClones`, `TestStartIsJudgedAgainstTheOneBefore`,
 `TestErrorsOfMySQLAreSeen`, `TestErrorsInPlainHTTP2AreSeen`, `TestErrorsOfGRPCAreSeen`,
@@ -23,8 +23,9 @@ exits has one failed start in its log for each such host and deploy.
 
 **What is left.** TLS exists so that an observer can neither read an answer nor forge one. So these look just like sound starts:
 
-- an error of exactly the data's length, or for replicas within a quarter of it;
+- an error of exactly the data's length, or for replicas within a quarter of it, or longer than data of over 2 KiB;
+- a server that exits without one host, but carries on without another;
 - a server that exits if it cannot connect, but takes an error page for its data, unless the page is far shorter.
 
-Refusing the first would stop every server with an optional host under TLS, and refusing the second every server whose data changes.
+Refusing the first would stop every server with an optional host under TLS, and refusing the others every server whose data changes.
 `TestErrorUnderTLSThatIsExactlyAsLongAsTheDataIsDoubted` is an expected failure.

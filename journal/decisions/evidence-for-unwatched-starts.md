@@ -28,11 +28,12 @@ as seats sold.
 
 **Asking the server.** Those shares let a large error page pass, or one that is longer than the data. No share can do better, but a
 server that will not start without a host has judged its answers itself. So once their size changes, the node starts the server
-a second time, and refuses its connections to that host. It ends that start as soon as the server is ready.
+a second time, and refuses all its connections. It ends that start as soon as the server is ready. Refusing only that host was
+tried first. It showed more, but [left a lock behind](../bugs/bug-j1725-renewal-leaves-a-start-up-lock-held.md).
 
 | The second start | Verdict |
 |---|---|
-| Exits, and no other host has failed | Publish. The revision remembers it, so this is done once. |
+| Exits | Publish. The revision remembers it, so this is done once. |
 | Still waits after twice the first's time and 5 s | Publish: had the first start's load failed, it would have waited too. It may give up later, so nothing is remembered. |
 | Becomes ready | Keep the running instances. |
 

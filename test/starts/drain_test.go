@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestDrainKeepsTheMainRevisionsLastReplicaIfNoOtherStarts(t *testing.T) {
@@ -58,5 +59,53 @@ func TestDrainKeepsTheMainRevisionsLastReplicaIfNoOtherStarts(t *testing.T) {
 			}
 			s.awaitQuote("first 5000")
 		})
+	}
+}
+
+// drainSole drains the node of the shop's only instance. It returns nil once that has ended, or the error once it waits for that.
+func (s *shop) drainSole(waitsFor string, times int) (err error) {
+	var node string
+	clustertest.Eventually(s, func() error {
+		tree, err := s.cluster.Client().Tree(s.Context(), "shop")
+		if s.must(err); len(tree.Instances) != 1 {
+			return fmt.Errorf("the instances are %v", tree.Instances)
+		}
+		node = tree.Instances[0].Node
+		return nil
+	})
+	clustertest.Eventually(s, func() error {
+		request := &apiv1.DrainRequest{Name: node, Force: true, Within: durationpb.New(3 * time.Second)}
+		if _, err = s.cluster.Node(node).Client().Drain(s.Context(), request); err != nil && strings.Contains(err.Error(), waitsFor) {
+			if times--; times == 0 {
+				return nil
+			}
+		}
+		return err
+	})
+	return err
+}
+
+func TestDrainKeepsAnInstanceWithPermitsThatNoStartNeeds(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.write(fmt.Sprintf("connection_limits: {%q: 1}", s.other.Listener.Addr()))
+	s.run("deploy", s.dir, "-e", "EXITS=1", "-e", "POOL="+s.other.URL)
+	s.awaitQuote("first 5000")
+	clustertest.Get(t, s.url()+"connect")
+	s.status.Store(http.StatusServiceUnavailable)
+	if s.drainSole("which they fail to", 3) == nil {
+		t.Error("the drain has ended the replica")
+	}
+}
+
+func TestDrainAtAFullQuotaDoesNotWaitForAnOptionalHost(t *testing.T) {
+	t.Parallel()
+	s, bug := newShop(t, manifest.RuntimeProcess), testenv.KnownBug(t, "J1724")
+	s.write("quota: 1")
+	s.run("deploy", s.dir)
+	s.awaitQuote("first 5000")
+	s.prices.Close()
+	if err := s.drainSole("to be reachable", 1); err != nil {
+		bug.Errorf("%v", err)
 	}
 }

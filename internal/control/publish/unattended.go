@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -69,14 +70,14 @@ func judge(ctx context.Context, record *reads.Record, before manifest.Function, 
 	if worse := record.WorseThan(before); worse != "" {
 		return refuse(worse)
 	}
-	for _, host := range record.Doubts(before) {
+	if doubts := record.Doubts(before); len(doubts) > 0 {
 		trying, cancel := context.WithTimeout(ctx, 2*took+withheldSlack)
-		needed := record.TryWithout(trying, host, startAgain)
+		needed := record.TryWithout(trying, doubts, startAgain)
 		if cancel(); ctx.Err() != nil {
 			return ctx.Err()
 		} else if !needed {
 			return fmt.Errorf("%w, and have the server exit if that load fails",
-				refuse("the answers of "+host+" cannot be read and may be errors, since their size has changed and the server starts without them"))
+				refuse("the answers of "+strings.Join(doubts, " and ")+" cannot be read and may be errors, since their size has changed and the server starts without them"))
 		}
 	}
 	return nil

@@ -46,7 +46,12 @@ func (r *Record) Follow(to string) *Conversation {
 }
 
 // Accepted says that the host has been reached.
-func (c *Conversation) Accepted() { c.unlessEnded(func() { c.accepted = true }) }
+func (c *Conversation) Accepted() {
+	c.unlessEnded(func() {
+		c.accepted = true
+		c.record.edit(c.to, func(*host) {}) // it is on record though a pool only opens it
+	})
+}
 
 // Sent takes the server's bytes, before the host has them.
 func (c *Conversation) Sent(data []byte) {

@@ -23,7 +23,7 @@ func TestAnswersThatCannotBeReadAreDoubtedOnceTheyChange(t *testing.T) {
 		"a longer page":           {manifest.NewCloned("shop"), underTLS(20000), 1},
 		"replicas, chatter":       {manifest.New("shop"), underTLS(8900), 0},
 		"replicas, a page":        {manifest.New("shop"), underTLS(5000), 1},
-		"replicas, a longer page": {manifest.New("shop"), underTLS(20000), 1},
+		"replicas, more data":     {manifest.New("shop"), underTLS(20000), 0},
 	} {
 		c.fn.Start.Reads = underTLS(9000).Accepted(nil)
 		if got := c.now.Doubts(c.fn); len(got) != c.want {
@@ -37,16 +37,18 @@ func TestOnlyAStartThatFailsForWantOfAHostShowsThatItIsNeeded(t *testing.T) {
 		does         func(r *Record, outlast func())
 		needed, kept bool
 	}{
-		"exits":              {func(r *Record, _ func()) { r.Follow("host:1").End() }, true, true},
-		"waits":              {func(r *Record, outlast func()) { r.Follow("host:1").End(); outlast() }, true, false},
-		"carries on":         {func(r *Record, _ func()) { r.Follow("host:1").End(); r.Seal() }, false, false},
-		"exits before that":  {func(*Record, func()) {}, false, false},
-		"lacks another, too": {func(r *Record, _ func()) { r.Follow("host:1").End(); r.Note("host:2", Cut) }, false, false},
+		"exits":             {func(r *Record, _ func()) { r.Follow("host:1").End() }, true, true},
+		"waits":             {func(r *Record, outlast func()) { r.Follow("host:1").End(); outlast() }, true, false},
+		"carries on":        {func(r *Record, _ func()) { r.Follow("host:1").End(); r.Seal() }, false, false},
+		"exits before that": {func(*Record, func()) {}, false, false},
 	} {
 		ctx, outlast := context.WithCancel(t.Context())
 		now, fn := underTLS(5000), manifest.NewCloned("shop")
 		now.Seal()
-		needed := now.TryWithout(ctx, "host:1", func(ctx context.Context) error {
+		needed := now.TryWithout(ctx, []string{"host:1"}, func(ctx context.Context) error {
+			if !From(ctx).Follow("locks:1").Withheld() {
+				t.Error("the start reaches a host at which it could leave something behind")
+			}
 			From(ctx).Begin()
 			c.does(From(ctx), outlast)
 			return errors.New("it has ended")

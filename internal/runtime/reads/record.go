@@ -21,7 +21,7 @@ const (
 
 // A Record follows one start. It is safe for concurrent use, and a nil one notes nothing.
 type Record struct {
-	withheld string // see TryWithout
+	withheld bool   // see TryWithout
 	over     func() // if not nil, it is called once the start is over
 
 	mu     sync.Mutex // guards the rest

@@ -13,6 +13,7 @@ text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
   if (other) await text(other);
   const shop = require('http').createServer((request, response) => {
     if (request.url === '/after-clone') setTimeout(() => response.end(), Number(process.env.HOOK_MS));
+    else if (request.url === '/connect') require('net').connect(new URL(process.env.POOL).port, '127.0.0.1', () => response.end()).on('error', () => {});
     else response.end(`${process.env.CODE} ${cents}${process.env.KEY ?? ''}`);
   });
   setTimeout(() => shop.listen(process.env.PORT), Number(process.env.START_MS ?? 0));
