@@ -33,6 +33,12 @@ func (s *shop) setKey(value string) {
 	s.must(err)
 }
 
+// holdAtGateway has one instance give all further quotes. A replica that the planner starts later loads its data anew.
+func (s *shop) holdAtGateway() {
+	_, err := s.cluster.Client().Scale(s.Context(), trial.Hold("shop", 1, s.cluster.Nodes[2].Name))
+	s.must(err)
+}
+
 func TestRollbackStartsNoReplicaWithAReplacedSecret(t *testing.T) {
 	withAKey(t, func(s *shop) {
 		s.run("deploy", s.dir, "-e", "START_MS=1500")
@@ -49,6 +55,7 @@ func TestRollbackStartsNoReplicaWithAReplacedSecret(t *testing.T) {
 func TestRotationDuringAnOutageTakesNoDataFromRunningInstances(t *testing.T) {
 	withAKey(t, func(s *shop) {
 		s.run("deploy", s.dir)
+		s.holdAtGateway()
 		s.awaitQuote("first 5000revoked")
 		s.status.Store(http.StatusServiceUnavailable)
 		s.setKey("current")

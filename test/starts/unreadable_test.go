@@ -21,6 +21,7 @@ func (s *shop) deployWithTLS(args ...string) {
 	s.Cleanup(s.prices.Close)
 	s.write(strings.ReplaceAll(s.lines, plain.Listener.Addr().String(), s.prices.Listener.Addr().String()))
 	s.run(append([]string{"deploy", s.dir, "-e", "NODE_TLS_REJECT_UNAUTHORIZED=0"}, args...)...)
+	s.holdAtGateway()
 	s.awaitQuote("first 5000revoked")
 }
 
