@@ -12,3 +12,5 @@ for those which were open when the release began. Under steady traffic the wait 
 **Cause,** by reading. `Remixer` (internal/plan/pool/remix.go) keeps the old instance in service during the wait, and
 `StreamsHadTheirTime` counts from the start of the release. `makeWayForSuccessors` then cuts streams of any age. The wait is deliberate,
 since no successor can start meanwhile, so the manual may be what has to change.
+
+No fix has been tried. `TestStreamThatBeginsDuringAReleaseAtAFullQuotaGetsItsGrace` is an expected failure.
