@@ -12,3 +12,7 @@
 
 **Left.** A proxy that is set up otherwise can still hide one, and so can one that is not trusted, in HTTP/1.0. The gateway cannot
 see either.
+
+Open for those. HAProxy hid a reset, a close and a bad chunk alike, so no way of aborting helps. An HTTP/1.0 request from an untrusted
+proxy looks like a client's, and to hold back all such answers would end streams through nginx, whose default is HTTP/1.0.
+`TestAbortShowsInHTTP10BehindAProxyThatIsNotTrusted` is an expected failure.

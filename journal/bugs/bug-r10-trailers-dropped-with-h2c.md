@@ -12,3 +12,7 @@ trailer in HTTP/1.1.
 **Test.** `TestRequestRunsOnceAndEachHalfIsWholeOnEveryWay`, `TestClientThatAcceptsTrailersGetsAnH2CServersAnswerInChunks`.
 
 **Left.** A request's trailer that was not announced is still dropped in HTTP/2, and where the request must be whole.
+
+Open for those. Package http copies only announced names, and has no hook for the others, so a fix needs an HTTP/2 server of our own.
+A whole request states its length and has no place for a trailer. To send it in chunks would cost some servers the body, and to
+refuse it would fail clients that work. `TestTrailerThatWasNotAnnouncedArrivesInHTTP2` is an expected failure.

@@ -13,3 +13,7 @@ sent a header in several frames is charged for the larger buffers.
 
 **Left.** A bare `%` is still reset, since package http has no hook before it parses the path:
 `TestBarePercentSignInHTTP2GetsAnAnswer`. A header over the 128 KiB that the gateway announces still ends the connection.
+
+Open for those. A fix would decode and encode every client's headers again before package http sees them. That was not built: it is a
+second parser on the public port, for a request that does not run and is told so by the reset. Some limit on headers must end the
+connection, since one that is not decoded leaves the shared table unknown.

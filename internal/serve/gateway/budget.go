@@ -82,6 +82,9 @@ func (b *Budget) add(bytes int64) {
 func (b *Budget) admits(bytes int64) bool {
 	limit := b.limit.Load()
 	if bytes <= smallRequest {
+		if b.held.Load() > limit+limit/4 {
+			b.shed(b.maxConnections) // or it would be refused for what a search that is under way is about to free
+		}
 		return b.held.Load() <= limit+limit/4
 	}
 	return b.held.Load() <= limit && (b.garbage.Load() <= limit/2 || !b.tight())
@@ -223,11 +226,13 @@ func (b *Budget) enter(a *account, bytes int64) *account {
 	return a
 }
 
+// close frees the account's bytes before it waits for the lock.
 func (b *Budget) close(a *account) {
+	a.mu.Lock()
+	a.closed = true
+	a.setShed(true)
+	a.mu.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.accounts, a)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.setShed(true)
 }

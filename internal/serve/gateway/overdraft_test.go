@@ -6,7 +6,9 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 )
 
 // holdUpShedding stands for a search for stalled clients that has lost its processor.
@@ -73,5 +75,29 @@ func (f *framer) awaitClose() bool {
 		if _, err := f.ReadFrame(); err != nil {
 			return !os.IsTimeout(err)
 		}
+	}
+}
+
+func TestBuyerIsNotRefusedForStalledClientsThatAreAboutToBeShed(t *testing.T) {
+	s := newShop(t, false, Options{})
+	const stalled = 100
+	for range stalled {
+		call(t, s.Server, postToF)
+	}
+	await(t, "all have stalled", func() bool {
+		s.budget.mu.Lock()
+		defer s.budget.mu.Unlock()
+		_, found, _ := s.budget.suspects(time.Now())
+		return len(found) == stalled
+	})
+	s.budget.mu.Lock()
+	release := sync.OnceFunc(s.budget.mu.Unlock)
+	defer release()
+	s.budget.limit.Store(s.budget.held.Load() / 2)
+	admitted := make(chan bool, 1)
+	go func() { admitted <- s.budget.admits(smallRequest) }()
+	await(t, "the buyer has asked", func() bool { return len(admitted) > 0 || waitingForBudget() > 0 })
+	if release(); !<-admitted {
+		t.Error("the buyer was refused")
 	}
 }

@@ -28,6 +28,7 @@ var (
 	noProxyHeader   = &problem{"bad_request", http.StatusBadRequest, false, "A trusted proxy must send a PROXY header first."}
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
 	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP."}
+	noRequest       = &problem{"request_timeout", http.StatusRequestTimeout, false, "The connection was unused for too long. Send the request on a new one."}
 	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request announces trailers, which a Go function cannot get. Send them as headers."}
 	noWebSocket     = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "Only a server can take a WebSocket, and this is a Go function."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}

@@ -209,7 +209,13 @@ func (c *client) serve() {
 		c.server.log.Warn("the gateway cannot watch a connection", "err", err)
 		return
 	}
-	for uses := 0; c.await(uses); uses++ {
+	for uses := 0; ; uses++ {
+		if err := c.await(uses); err != nil {
+			if uses == 0 && errors.Is(err, os.ErrDeadlineExceeded) && !c.server.draining.Load() && !c.account.wasShed() {
+				c.dismiss()
+			}
+			return
+		}
 		if open, answered := c.serveArrived(); !open {
 			if c.preface != nil {
 				c.serveHTTP2()
@@ -221,8 +227,20 @@ func (c *client) serve() {
 	}
 }
 
-// await reports whether another request has begun to arrive.
-func (c *client) await(uses int) bool {
+// dismiss ends a connection that was never used. A first request may cross with that, and
+// clients repeat one after a bare close only if the connection has been used before.
+func (c *client) dismiss() {
+	x := newExchange(c.connection)
+	x.request.Reset()
+	x.unreadable, x.length = noRequest, 0
+	x.head, x.last, x.bodyUnread, x.answering, x.answered = false, true, false, false, false
+	c.server.handler(x)
+	x.release()
+	c.linger()
+}
+
+// await returns nil once another request has begun to arrive.
+func (c *client) await(uses int) error {
 	patience := readTimeout
 	if uses > 0 {
 		patience = idleTimeout
@@ -247,7 +265,7 @@ func (c *client) await(uses int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.idle = false
-	return err == nil
+	return err
 }
 
 func (c *client) cutIdleShort() {

@@ -321,3 +321,11 @@ func FuzzExchange(f *testing.F) {
 		}
 	})
 }
+
+func TestFirstRequestThatCrossesItsConnectionsEndIsToldThatItHasNotRun(t *testing.T) {
+	t.Parallel()
+	c := call(t, serve(t, echo), "")
+	c.in.Peek(1) // the gateway has given up
+	io.WriteString(c, get)
+	c.expect(t, "GET", http.StatusRequestTimeout, `"may_have_run":false`)
+}
