@@ -19,7 +19,7 @@ Binding a port again once the host has closed would keep the function going, but
 
 A plain limit for each function was rejected: a low one fails calls that used to work, and two functions at a high one still use up everything.
 
-**What is left.** Servers' connections go through another relay, and are not counted.
+Servers' connections go through another relay; see [K38](bug-k38-a-server-used-up-the-ports.md).
 
 **Tests.** `TestTransportForEachLargePostLeavesTheNodeItsPorts` and `TestFunctionThatKeepsNoConnectionLeavesOthersTheirPorts`, in a network of 64 ports.
 

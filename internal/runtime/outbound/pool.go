@@ -59,7 +59,7 @@ type owner struct {
 
 // NewPool returns a pool with no connections yet.
 func NewPool() *Pool {
-	return &Pool{owners: map[string]*owner{}, ports: newPortLedger(), negotiations: negotiations{open: map[route]*negotiation{}}}
+	return &Pool{owners: map[string]*owner{}, ports: nodesPorts(), negotiations: negotiations{open: map[route]*negotiation{}}}
 }
 
 // Close closes the idle connections.

@@ -18,6 +18,7 @@ const timeWait = time.Minute
 // Past that it keeps its connections where it would have replaced them. If it cannot, it may go on
 // while a quarter of the ports is left for the others. There are no more entries than held ports.
 type portLedger struct {
+	first int    // of the ports
 	ports int    // that the kernel chooses from
 	reuse string // net.ipv4.tcp_tw_reuse
 
@@ -32,6 +33,9 @@ type heldPort struct {
 	until          time.Time
 }
 
+// nodesPorts is shared by the runtimes, as the ports are.
+var nodesPorts = sync.OnceValue(newPortLedger)
+
 func newPortLedger() *portLedger {
 	// Linux's defaults stand if its settings cannot be read.
 	low, high, reuse := 32768, 60999, "2"
@@ -39,7 +43,7 @@ func newPortLedger() *portLedger {
 		text, _ := os.ReadFile("/proc/sys/net/ipv4/" + name)
 		_, _ = fmt.Sscan(string(text), values...)
 	}
-	return &portLedger{ports: high - low + 1, reuse: reuse, byOwner: map[string]int{}, byAddress: map[string]int{}}
+	return &portLedger{first: low, ports: high - low + 1, reuse: reuse, byOwner: map[string]int{}, byAddress: map[string]int{}}
 }
 
 func (l *portLedger) hold(now time.Time, owner, address string) {

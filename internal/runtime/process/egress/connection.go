@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
@@ -31,6 +32,7 @@ type connection struct {
 	inside, outside atomic.Pointer[net.TCPConn] // nil until they are open
 	accepted        chan *net.TCPConn
 	target          string
+	ports           outbound.ServerPorts
 	callee          string // the function that it leads to, if any; it then has no outside
 	caller          *calls.Caller
 	said            *reads.Conversation // nil unless the instance's start is recorded
@@ -97,11 +99,12 @@ type end struct {
 	err  error       // of the read that failed, if any
 	soft atomic.Bool // its reset is passed on as a clean end
 
-	ended func() // is called when it has no more to say, before the other end learns that
+	ended    func() // is called when it has no more to say, before the other end learns that
+	shutting func() // is called before it is sent a clean end
 }
 
 func newEnd(conn *net.TCPConn) *end {
-	return &end{TCPConn: conn, raw: rawio.Wrap(conn), ended: func() {}}
+	return &end{TCPConn: conn, raw: rawio.Wrap(conn), ended: func() {}, shutting: func() {}}
 }
 
 // carry passes on bytes, clean ends and resets, each as what it is. But after a reset nothing shows when a host lets go,
@@ -110,6 +113,7 @@ func newEnd(conn *net.TCPConn) *end {
 func (c *connection) carry(tap Tap) {
 	inside, outside := newEnd(c.inside.Load()), newEnd(c.outside.Load())
 	inside.ended, outside.ended = c.said.Leaving, c.said.HangUp
+	outside.shutting = func() { c.ports.Closing(outside.TCPConn, c.target) }
 	var both sync.WaitGroup
 	var refused atomic.Bool
 	var heard bool // from the host
@@ -184,6 +188,7 @@ func pour(to, from *end, write func([]byte) error) bool {
 		}
 		switch from.err = err; {
 		case err == io.EOF && !from.wasReset(), err != nil && from.soft.Load() && !errors.Is(err, net.ErrClosed):
+			to.shutting()
 			to.shut.Store(true)
 			_ = to.CloseWrite() // if it has been reset, the other direction reads that
 			return true

@@ -104,13 +104,14 @@ const holdTime = 100 * time.Millisecond
 
 // A Config describes one instance's way out.
 type Config struct {
-	Network Network
-	Allowed []string       // as in allow_hosts
-	Limits  map[string]int // as in connection_limits
-	Names   []string       // what Session.Names gave for the instance's parent
-	Caller  *calls.Caller  // for connections to functions; may be nil
-	Tap     Tap
-	Output  io.Writer // the instance's own
+	Function string
+	Network  Network
+	Allowed  []string       // as in allow_hosts
+	Limits   map[string]int // as in connection_limits
+	Names    []string       // what Session.Names gave for the instance's parent
+	Caller   *calls.Caller  // for connections to functions; may be nil
+	Tap      Tap
+	Output   io.Writer // the instance's own
 
 	Lanes    int        // requests that the instance takes at once
 	Requests func() int // those that it has now
@@ -200,7 +201,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		}
 		dials++
 		open++
-		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target()}
+		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target(), ports: outbound.ServerPorts(s.config.Function)}
 		withheld := s.config.Tap.HoldBack || s.config.Tap.Withholds != nil && s.config.Tap.Withholds(c.target)
 		c.said = s.config.Tap.Reads.Follow(c.target)
 		if isCall {
@@ -271,7 +272,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string, withhe
 		return
 	}
 	defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
-	outside, err := s.relay.dialHost(s.ctx, target)
+	outside, err := s.relay.dialHost(s.ctx, target, c.ports)
 	if err != nil {
 		if errors.Is(err, outbound.ErrScreened) {
 			s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))
