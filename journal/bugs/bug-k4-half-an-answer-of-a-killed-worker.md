@@ -7,14 +7,15 @@ a clean 200.
 
 **Cause.** Such an answer counted as whole if `ready` answered afterwards, which another worker did.
 
-**Fix.** For a server that gives such answers, the node follows the processes that hold its port. If a signal kills one during a
-request, that request's answer fails. A worker that exits by itself does not count, since some servers replace theirs so. Looking up
-the connection's own process would come too late: it may be gone before the head is read.
+**Fix.** For a server that gives such answers, the node follows the process that accepted the request, and the one that has its
+connection at the answer's head. The answer fails if a signal kills either, or the first exits with an error. To follow all that hold
+the port was [wrong](bug-j1520-a-helper-counts-as-a-killed-worker.md).
 
-**Test.** `TestHalfAnAnswerOfAKilledWorkerIsNotPassedOn`.
+**Tests.** `TestHalfAnAnswerOfAKilledWorkerIsNotPassedOn`, `TestOnlyItsOwnWorkersDeathFailsAnAnswerWithNoLength`.
 
-**Cost.** Each such request reads the workers' entries in `/proc` twice. Other workers' answers without a length fail too, if they
-are open at the kill.
+**Cost.** Each such request reads the workers' entries in `/proc`.
 
-**Left.** A handler that gives up halfway, a worker that exits by itself in mid-answer, and a process that was forked for the one
-request, are not noticed. Before Linux 6.15, neither is a killed worker that its parent has collected already.
+Open for a handler that gives up halfway, and a worker that exits with status 0 in mid-answer. Both send the same bytes and end in the
+same way as after a whole answer, so nothing outside can tell. `TestHalfAnAnswerOfAHandlerThatGivesUpIsNotPassedOn` is an expected
+failure. A process forked for one request is missed if it dies before its head is read. Before Linux 6.15, so is a worker that its
+parent has collected already.

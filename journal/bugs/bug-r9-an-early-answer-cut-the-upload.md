@@ -14,5 +14,5 @@ empty write fails after that status. That is fixed too.
 
 **Cost.** An answer that is whole before its request waits up to 100 ms, and the request keeps its place until the upload ends.
 
-**Left.** An upload that fails after the answer is reset with INTERNAL_ERROR. What a server's library tells its handler of that is
+**Left.** An upload that fails after the answer is reset with CANCEL. What a server's library tells its handler of that is
 the library's matter.

@@ -45,6 +45,9 @@ var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 var errNoLength = errors.New("its body is streamed or looks like HTTP, so it said Connection: close, " +
 	"and then the answer had no length and may not be whole; set Content-Length")
 
+// errEndless is no timeout, for which the instance would be replaced.
+var errEndless = errors.New("its answer is a stream of events that did not end within timeout, and a direct request takes only whole answers")
+
 var errNotItsAnswer = errors.New("an answer came without " + echoHeader + ", unlike those before, so it may be another request's; " +
 	"if the server writes to its sockets by hand, take " + reseed.EchoSwitch + " out of env")
 
@@ -71,8 +74,10 @@ type client struct {
 	hangUps       *hangUps      // nil if the server is told of none
 	// readsOneRequest, unless nil, reports whether the server cannot take a body for a request.
 	readsOneRequest func() bool
-	// skipsBodies, unless nil, reports the same of a server that reads further requests. It is relied on only for uploads.
+	// skipsBodies, unless nil, reports the same of a server that reads further requests.
 	skipsBodies func() bool
+	// connected, unless nil, is shown a new connection in HTTP/1.1 before the request is sent on it.
+	connected func(conn connection, deadline time.Time)
 	// workers, unless nil, takes the place of dial. excused, unless nil, hears of the time that their hooks have added to a request's.
 	workers *hookedWorkers
 	excused func(time.Duration)
@@ -145,7 +150,7 @@ func (c client) exchange(ctx context.Context, dst []byte, request exchange.Reque
 	x := roundTrip{Request: request, terms: t, method: asked.Method, inHead: len(asked.Body)}
 	hides := x.uploads() || mayHideRequest(asked.Body)
 	x.open = !hides && endsOpen(asked.Body)
-	x.last = hides && !holds(c.readsOneRequest) && (!x.uploads() || !holds(c.skipsBodies))
+	x.last = hides && !holds(c.readsOneRequest) && !holds(c.skipsBodies)
 	if c.kept != nil && !hides && !x.open && x.inHead <= smallBody && x.Body == nil && asked.Method != http.MethodConnect {
 		x.id = rand.Text()
 		asked.Header = append(asked.Header, abi.Field{Name: idHeader, Value: x.id})
@@ -163,6 +168,9 @@ func (c client) exchange(ctx context.Context, dst []byte, request exchange.Reque
 	}
 	if x.conn, err = c.connect(&x.terms); err != nil {
 		return reply{}, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+	}
+	if c.connected != nil {
+		c.connected(x.conn, x.deadline)
 	}
 	if x.id != "" {
 		x.opened = c.kept.now()
@@ -359,6 +367,9 @@ func (x *transfer) readWhole(dst []byte, r *http1Response) ([]byte, error) {
 		return r.appendHead(dst, true), nil
 	}
 	head, err := r.readWhole(dst, x.maxBodyBytes, x.skims)
+	if r.endless() && errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, errEndless
+	}
 	if err == nil && x.direct && !endsWithin(x.sending(), time.Until(x.deadline)) {
 		return nil, errUnread
 	}

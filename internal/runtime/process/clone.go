@@ -32,6 +32,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 		return nil, err
 	}
 	in := r.newInstance(spec.ID, spec.Function)
+	in.kept.echoed = t.platform.Echoes
 	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
 	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files, premaps: img.IsQuickToMap()}
 	if spec.Hold != nil {

@@ -173,7 +173,7 @@ func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (run
 		return nil, cmp.Or(img.Err(), err)
 	}
 	in := r.newInstance(spec.ID, spec.Function)
-	in.yields = spec.Yield
+	in.yields, in.kept.echoed = spec.Yield, p.Echoes
 	if err := in.startReplica(ctx, t, img); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}

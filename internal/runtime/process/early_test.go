@@ -1,6 +1,9 @@
 package process_test
 
 import (
+	"errors"
+	"io"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -54,4 +57,78 @@ func TestH2CServerReadsAnAnsweredBodyThoughItsConnectionIsNotKept(t *testing.T) 
 	uploads.Wait()
 	ask(t, in, request("GET", "/read", ""))
 	awaitAnswer(t, in, "/", "20")
+}
+
+func TestAbandonedUploadDoesNotEndANodeServerThatHasAnsweredIt(t *testing.T) {
+	t.Parallel()
+	in := nodeReplica(t, `let code = '';
+require('http2').createServer().on('stream', (stream, head) => {
+  if (head[':path'] === '/upload') stream.on('close', () => setImmediate(() => { code = String(stream.rstCode) }));
+  stream.resume().respond();
+  stream.end(code);
+}).listen(8080)`, true)
+	upload, _ := uploading("/upload", "half", 100)
+	open(t, in, upload).Close()
+	awaitAnswer(t, in, "/", "8") // CANCEL
+}
+
+func TestNodeServerReadsOnAfterItsAnswer(t *testing.T) {
+	t.Parallel()
+	const server = `let size = 0;
+require('http').createServer((request, response) => {
+  if (request.url !== '/upload') return response.end(String(size));
+  request.once('data', () => response.end()).on('data', (piece) => {
+    size += piece.length;
+    request.pause();
+    setTimeout(() => request.resume(), 5);
+  });
+}).listen(8080)`
+	for name, c := range map[string]struct {
+		before, text string
+		first, whole bool
+	}{
+		"with a title":           {before: "process.title = 'shop';"},
+		"as its first request":   {first: true},
+		"that looks like HTTP":   {text: "GET / HTTP/1.1\n", whole: true},
+		"that looks like a verb": {text: "GET", whole: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			in, body := nodeReplica(t, c.before+server, false), c.text+strings.Repeat("x", 900_000)
+			if !c.first {
+				ask(t, in, request("GET", "/", ""))
+			}
+			upload, rest := uploading("/upload", body[:1], int64(len(body)))
+			defer rest.Close()
+			go func() {
+				io.WriteString(rest.Writer, body[1:])
+				rest.Writer.Close()
+			}()
+			if c.whole {
+				upload = exchange.Request{Head: request("POST", "/upload", body)}
+			}
+			if _, err := open(t, in, upload).Rest(); err != nil {
+				t.Fatal(err)
+			}
+			awaitAnswer(t, in, "/", strconv.Itoa(len(body)))
+		})
+	}
+}
+
+func TestDirectRequestForEndlessEventsCostsNoInstance(t *testing.T) {
+	t.Parallel()
+	for module, protocol := range map[string]string{"http": "", "http2": manifest.ProtocolH2C} {
+		t.Run(module, func(t *testing.T) {
+			t.Parallel()
+			fn, artifact := inNode(t, `require('`+module+`').createServer((request, response) =>
+  request.url === '/events' ? response.writeHead(200, {'Content-Type': 'text/event-stream'}).write(':\n\n') : response.end('ok')).listen(8080)`)
+			fn.Protocol, fn.Deadline, fn.Timeout = protocol, time.Second, 5*time.Second
+			s := packaged(t, fn, artifact)
+			in := s.replica(s.whole())
+			if _, err := in.Invoke(t.Context(), nil, request("GET", "/events", "")); !errors.Is(err, runtime.ErrBadResponse) {
+				t.Errorf("got %v", err)
+			}
+			awaitAnswer(t, in, "/", "ok")
+		})
+	}
 }

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -42,10 +41,9 @@ type h2cTransfer struct {
 	dog   *runtime.Watchdog
 	rest  *replay // nil if the request is whole
 
-	stream  atomic.Pointer[h2c.Stream]
-	sent    chan struct{} // closed once nothing more is written to that
-	grpc    bool          // by the answer
-	refusal bool          // likewise
+	stream atomic.Pointer[h2c.Stream]
+	sent   chan struct{} // closed once nothing more is written to that
+	grpc   bool          // by the answer
 }
 
 // exchangeH2C is client.exchange. A request whose client hangs up is reset.
@@ -72,7 +70,7 @@ func (c client) exchangeH2C(ctx context.Context, dst []byte, request exchange.Re
 	switch cut := x.dog.Cause(); {
 	case err == nil, errors.Is(err, runtime.ErrNotStarted):
 		return got, err
-	case cut != nil:
+	case cut != nil && err != errEndless:
 		return reply{}, cut
 	case err == h2c.ErrRefused:
 		return reply{}, errRefusedOften
@@ -152,7 +150,7 @@ func (x *h2cTransfer) offer(pool *h2c.Pool) (*http.Response, error) {
 		if offers == mostOffers || x.rest != nil && x.rest.forgotten {
 			return nil, err
 		}
-		x.stream.Swap(nil).Close(http2.ErrCodeCancel)
+		x.stream.Swap(nil).Close()
 	}
 }
 
@@ -195,7 +193,6 @@ func (x *h2cTransfer) read(dst []byte, head *http.Response) (reply, error) {
 		return reply{}, err
 	}
 	s, sent := x.stream.Load(), x.sent
-	x.refusal = isRefusal(r.status)
 	if x.grpc = r.isGRPC(); x.grpc || x.asked.Method == http.MethodHead { // gRPC's status ends a call both ways
 		sent = nil
 	}
@@ -224,7 +221,9 @@ func (x *h2cTransfer) readWhole(r *response, s *h2c.Stream, sent <-chan struct{}
 	if r.endless() && !x.direct {
 		return nil
 	}
-	if err := r.readAll(s, x.maxBodyBytes, x.skims); err != nil {
+	if err := r.readAll(s, x.maxBodyBytes, x.skims); err != nil && r.endless() && x.dog.Cause() == runtime.ErrTimeout {
+		return errEndless
+	} else if err != nil {
 		return err
 	}
 	if x.direct && (!endsWithin(sent, time.Until(x.deadline)) || x.dog.Cause() != nil) {
@@ -244,11 +243,7 @@ func (x *h2cTransfer) finish(bool) {
 	if s := x.stream.Swap(nil); s != nil {
 		s.Interrupt()
 		<-x.sent
-		code := http2.ErrCodeCancel
-		if s.Answered() && !x.grpc && !x.refusal {
-			code = http2.ErrCodeInternal // once it has answered, Node.js takes CANCEL for the body's end
-		}
-		s.Close(code)
+		s.Close()
 	}
 	if x.rest != nil {
 		x.rest.close()

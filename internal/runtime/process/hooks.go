@@ -162,7 +162,7 @@ func (h *hookedWorkers) dial(deadline *time.Time) (connection, error) {
 		if err != nil {
 			return nil, err
 		}
-		p, err := h.awaitHolder(conn, *deadline)
+		p, err := h.in.awaitHolder(conn, *deadline)
 		if err != nil {
 			if conn.Close(); errors.Is(err, jail.ErrDropped) {
 				continue
@@ -181,9 +181,9 @@ func (h *hookedWorkers) dial(deadline *time.Time) (connection, error) {
 	}
 }
 
-func (h *hookedWorkers) awaitHolder(conn jail.Conn, deadline time.Time) (jail.Process, error) {
+func (in *instance) awaitHolder(conn jail.Conn, deadline time.Time) (jail.Process, error) {
 	for wait := firstLook; time.Now().Before(deadline); wait = min(2*wait, lastLook) {
-		if p, err := h.in.cell.Holder(conn, h.in.fn.Port); p.PID != 0 || err != nil {
+		if p, err := in.cell.Holder(conn, in.fn.Port); p.PID != 0 || err != nil {
 			return p, err
 		}
 		time.Sleep(wait)

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +94,7 @@ func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, af
 		afterwards()
 		return err
 	}
-	in.workers.Cell, in.workers.List = in.cell, func() []int { return slices.Collect(maps.Keys(in.listeners().onPort)) }
+	in.workers.Cell, in.workers.List = in.cell, in.listWorkers
 	ctx, cancel := context.WithCancel(in.runtime.ctx)
 	in.runtime.spawn(func() {
 		select {
@@ -112,7 +110,7 @@ func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, af
 		close(in.gone)
 	})
 	calls.Network, calls.Allowed, calls.Limits, calls.Output = in.cell, in.fn.ReachableHosts(), in.fn.ConnectionLimits, in.output
-	calls.Lanes, calls.Requests, calls.Caller = in.fn.Lanes(), in.openRequests, in.caller
+	calls.Function, calls.Lanes, calls.Requests, calls.Caller = in.fn.Name, in.fn.Lanes(), in.openRequests, in.caller
 	if in.calls, err = in.runtime.relay.NewSession(ctx, calls); err != nil {
 		in.end()
 	}
@@ -171,12 +169,16 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 	}
 	c.kept, c.direct = in.kept, whole && !abi.IsSample(request.Head)
 	c.skims = c.skims && whole && !c.direct
-	killed := in.workers.beforeRequest()
+	by := in.newAnswerer()
+	c.connected = by.connected
 	got, err := c.exchange(ctx, dst, request, terms{deadline, whole})
 	if got.Body != nil {
 		open.StopClock()
 		in.streams.Add(1)
-		got.Body = &judgedBody{Body: got.Body, in: in, open: open, unframed: got.unframed, killed: killed}
+		if got.unframed {
+			by.began()
+		}
+		got.Body = &judgedBody{Body: got.Body, in: in, open: open, unframed: got.unframed, by: by}
 		return got.Answer, nil
 	}
 	if request.Body != nil { // which may have taken any time
@@ -188,7 +190,7 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 	if err != nil {
 		return answer, in.judge(err, false, deadline)
 	}
-	if err := in.judgeEnd(got.unframed, killed, deadline); err != nil {
+	if err := in.judgeEnd(got.unframed, by, deadline); err != nil {
 		return answer, err
 	}
 	return got.Answer, nil
@@ -200,7 +202,7 @@ type judgedBody struct {
 	in       *instance
 	open     *calls.Request
 	unframed bool
-	killed   int // see workerWatch
+	by       *answerer
 	end      error
 	closing  sync.Once
 }
@@ -211,7 +213,7 @@ func (b *judgedBody) Next() ([]byte, error) {
 	}
 	piece, err := b.Body.Next()
 	if exchange.IsEarlyEnd(piece, err) && b.unframed {
-		if b.end, b.unframed = b.in.judgeEnd(true, b.killed, time.Now().Add(b.in.fn.Timeout)), false; b.end != nil {
+		if b.end, b.unframed = b.in.judgeEnd(true, b.by, time.Now().Add(b.in.fn.Timeout)), false; b.end != nil {
 			return nil, b.end
 		}
 	}
@@ -219,7 +221,7 @@ func (b *judgedBody) Next() ([]byte, error) {
 	case nil, exchange.ErrClosed:
 		return piece, err
 	case io.EOF:
-		b.end = cmp.Or(b.in.judgeEnd(b.unframed, b.killed, time.Now().Add(b.in.fn.Timeout)), io.EOF)
+		b.end = cmp.Or(b.in.judgeEnd(b.unframed, b.by, time.Now().Add(b.in.fn.Timeout)), io.EOF)
 	default:
 		b.end = b.in.judge(err, false, time.Time{})
 	}
@@ -236,11 +238,11 @@ func (b *judgedBody) Close() {
 }
 
 // judgeEnd is judge for an answer that has ended cleanly.
-func (in *instance) judgeEnd(unframed bool, killed int, deadline time.Time) error {
+func (in *instance) judgeEnd(unframed bool, by *answerer, deadline time.Time) error {
 	if err := in.judge(nil, unframed, deadline); err != nil || !unframed {
 		return err
 	}
-	return in.workers.judge(killed)
+	return by.judge()
 }
 
 // judge takes how an answer has ended, and returns one of package runtime's errors unless it is

@@ -59,7 +59,7 @@ type keepAlive struct {
 	mu         sync.Mutex // guards the rest
 	idle       []keptConn // the last used is last
 	sweeping   bool
-	echoed     bool // the server has returned an id
+	echoed     bool // the server has returned an id, here or at its deploy
 	ended      bool
 	resumes    time.Time
 	suspension time.Duration

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 const workersWithNoLengths = `import http.server, os
@@ -35,5 +36,64 @@ func TestHalfAnAnswerOfAKilledWorkerIsNotPassedOn(t *testing.T) {
 		if want := map[string]error{"/killed": runtime.ErrBadResponse}[uri]; !errors.Is(err, want) {
 			t.Errorf("%s ended with %v", uri, err)
 		}
+	}
+}
+
+// At /report it ends a child of its own. At /killed it waits for /go, so that its head is surely read first,
+// and is then not collected, so that any kernel tells how it ended.
+const serverWithChildren = `import http.server, os, socketserver, sys, time
+def child():
+    pid = os.fork()
+    if pid == 0: time.sleep(600); os._exit(0)
+    return pid
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.path == "/report": os.kill(helper, 15); os.waitpid(helper, 0)
+        if self.path == "/go": os.write(go[1], b"1")
+        self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nrow")
+        if self.path == "/killed": open("/tmp/keep", "w"); os.read(go[0], 1); os.kill(os.getpid(), 9)
+        if self.path == "/fails": os._exit(1)
+        if self.path == "/raises": raise KeyError("the next row")
+    do_POST = do_GET
+socketserver.ForkingMixIn.service_actions = lambda s: os.path.exists("/tmp/keep") or s.collect_children()
+go, kind = os.pipe(), sys.argv[1]
+server = (socketserver.ForkingTCPServer if kind == "forks" else socketserver.TCPServer)(("127.0.0.1", 8080), Handler)
+if kind == "preforks" and all(os.fork() for _ in range(2)): time.sleep(600)
+if kind == "helper": helper = child()
+server.serve_forever()`
+
+func TestOnlyItsOwnWorkersDeathFailsAnAnswerWithNoLength(t *testing.T) {
+	t.Parallel()
+	for kind, c := range map[string]struct {
+		uri  string
+		want error
+	}{"helper": {"/report", nil}, "preforks": {"/fails", runtime.ErrBadResponse}, "forks": {"/killed", runtime.ErrBadResponse}} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			fn, artifact := processtest.Unruly(t)
+			fn.Command = []string{"/usr/bin/python3", "-c", serverWithChildren, kind}
+			s := packaged(t, fn, artifact)
+			in := s.replica(s.whole())
+			answer, err := tryExchange(t.Context(), in, getting(c.uri))
+			if err == nil {
+				ask(t, in, request("GET", "/go", ""))
+				_, err = answer.Rest()
+			}
+			if !errors.Is(err, c.want) {
+				t.Errorf("%s ended with %v", c.uri, err)
+			}
+		})
+	}
+}
+
+func TestHalfAnAnswerOfAHandlerThatGivesUpIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "K4")
+	fn, artifact := processtest.Unruly(t)
+	fn.Command = []string{"/usr/bin/python3", "-c", serverWithChildren, "alone"}
+	s := packaged(t, fn, artifact)
+	if _, err := s.replica(s.whole()).Invoke(t.Context(), nil, request("GET", "/raises", "")); err == nil {
+		bug.Errorf("it looked whole")
 	}
 }

@@ -84,7 +84,7 @@ func (in *instance) workersAre(remembered *atomic.Pointer[bool], passes func(arg
 		if len(argv) == 0 { // it has ended
 			return false
 		}
-		all = all && passes(argv)
+		all = all && (passes(argv) || passes([]string{in.cell.Program(pid)})) // a title overwrites the command
 	}
 	if len(holders) == 0 {
 		return false

@@ -134,8 +134,9 @@ func (s *Stream) Interrupt() {
 	}
 }
 
-// Close follows the last write. Unless both halves are whole, it resets the stream with the code.
-func (s *Stream) Close(code http2.ErrCode) {
+// Close follows the last write. Unless both halves are whole, it cancels the stream. Any other code
+// would end a Node.js server that does not listen for the stream's errors.
+func (s *Stream) Close() {
 	s.Interrupt()
 	c := s.conn
 	c.mu.Lock()
@@ -146,7 +147,7 @@ func (s *Stream) Close(code http2.ErrCode) {
 	}
 	c.mu.Unlock()
 	if unfinished {
-		c.write(func() error { return c.framer.WriteRSTStream(s.id, code) })
+		c.write(func() error { return c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel) })
 	}
 	_ = c.socket.SetWriteDeadline(time.Time{})
 	c.pool.put(c, answered) // what is left of an answer may still count against the connection

@@ -39,6 +39,12 @@ func (c *Cell) CommandLine(pid int) []string {
 	return strings.FieldsFunc(read(c.Path(fmt.Sprint("/proc/", pid)), "cmdline"), func(r rune) bool { return r == 0 })
 }
 
+// Program returns the path of the file that a process runs, or "" if that cannot be read.
+func (c *Cell) Program(pid int) string {
+	path, _ := os.Readlink(c.Path(fmt.Sprint("/proc/", pid, "/exe")))
+	return path
+}
+
 // ID is the same for all of a process's life, and no other process of the cell ever has it.
 func (p Process) ID() string { return fmt.Sprint(p.PID, "@", p.start) }
 

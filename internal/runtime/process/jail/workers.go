@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,23 +19,53 @@ type Workers struct {
 
 	mu     sync.Mutex // guards the rest
 	seen   []int
-	known  map[int]worker
+	known  map[int]*Worker
 	killed int
 	closed bool
 }
 
-type worker struct{ pidfd, outerPID int }
+// A Worker is one of them.
+type Worker struct {
+	pidfd, outerPID int
+	status          atomic.Uint32
+}
+
+// Status is how it had ended by the last call of Killed. It is 0 for one that lives, and for nil.
+func (p *Worker) Status() unix.WaitStatus {
+	if p == nil {
+		return 0
+	}
+	return unix.WaitStatus(p.status.Load())
+}
+
+// Follow returns the process with that number inside the cell, listed or not, or nil if there is none.
+func (w *Workers) Follow(pid int) *Worker {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if pid != 0 && !w.closed && w.known[pid] == nil {
+		w.follow([]int{pid})
+	}
+	return w.known[pid]
+}
+
+// Followed returns those that are not known to have ended.
+func (w *Workers) Followed() []*Worker {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Values(w.known))
+}
 
 // Killed counts those that have been, or are dying now. It knows only of those that were alive at an earlier call.
 func (w *Workers) Killed() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	maps.DeleteFunc(w.known, func(_ int, p worker) bool {
+	maps.DeleteFunc(w.known, func(_ int, p *Worker) bool {
 		status, ended := p.end()
 		if ended && status.Signaled() && status.Signal() != unix.SIGPIPE { // which any client can cause, by leaving
 			w.killed++
 		}
 		if ended {
+			p.status.Store(uint32(status))
 			unix.Close(p.pidfd)
 		}
 		return ended
@@ -49,7 +80,7 @@ func (w *Workers) Killed() int {
 
 func (w *Workers) follow(pids []int) {
 	if w.known == nil {
-		w.known = map[int]worker{}
+		w.known = map[int]*Worker{}
 	}
 	for outer := range w.Cell.outerPIDs {
 		inner := innerPID(outer)
@@ -57,13 +88,13 @@ func (w *Workers) follow(pids []int) {
 			continue
 		}
 		if pidfd, err := unix.PidfdOpen(outer, 0); err == nil {
-			w.known[inner] = worker{pidfd, outer}
+			w.known[inner] = &Worker{pidfd: pidfd, outerPID: outer}
 		}
 	}
 }
 
 // end tells of a process's end before that has closed any of its sockets.
-func (p worker) end() (_ unix.WaitStatus, ended bool) {
+func (p *Worker) end() (_ unix.WaitStatus, ended bool) {
 	const flags, exitCode, exiting = 6, 49, 0x4 // fields after the name, and PF_EXITING
 	stat := read(fmt.Sprint("/proc/", p.outerPID), "stat")
 	if unix.PidfdSendSignal(p.pidfd, 0, nil, 0) == unix.ESRCH { // its parent has collected it
