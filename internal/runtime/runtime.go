@@ -64,8 +64,8 @@ type CloneSpec struct {
 	// Hold, unless nil, is called once a clone has been restored, and before it has run. The clone stays frozen until
 	// that returns, and is killed after an error. gone is closed if it dies. Only a runtime with costly forks calls it.
 	Hold func(gone <-chan struct{}) error
-	// These say that a replica can take the clone's place. They let it end with ErrUndeclaredCall, and with ErrReloadFailed.
-	MustDeclare, MustReload bool
+	// MustDeclare says that a replica can take the clone's place, and lets it end with ErrUndeclaredCall.
+	MustDeclare bool
 }
 
 // An Instance is one cloned process. It runs as many requests at a time as its

@@ -54,7 +54,7 @@ func (s Set) Start(ctx context.Context, spec CloneSpec) (Instance, error) {
 	if lacks := record.Lacks(spec.Function); err == nil && lacks != "" {
 		replica.Stop()
 		<-replica.Gone()
-		return nil, lacksData(lacks)
+		return nil, errors.New(lacks)
 	}
 	return replica, err
 }

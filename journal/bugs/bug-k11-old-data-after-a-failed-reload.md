@@ -6,18 +6,11 @@
 
 **Cause.** Nothing looked at how a new clone's calls ended.
 
-**What is fixed.** Under `max_age: never`, a server's clone ends if it got only outages from a host in `background_hosts` that had answered the
-warm-up. A replica takes its place (`process/overdue.go`, `dispatch/standin.go`). 0 of 156 answers now have 100.
+Open. A fix was built (bab21c9b), and undone.
 
-The node cannot tell a source of prices from a collector of metrics, so the replica's start decides. If that fails, the program needs the host,
-and no instance starts. If it starts without the host, a clone serves after all. To refuse that one too would take a shop down with its
-collector, and to let the replica serve would put no data in the place of old data.
+**What was tried.** Under `max_age: never`, a server's clone ended if it got only outages from a host that had answered the warm-up, and a
+replica took its place. 0 of 156 answers then had 100. But the node cannot tell a reload from a heartbeat to the same host. A shop that kept
+the contract, and whose data never changes, got no instance while that host was down ([J1728](bug-j1728-failed-heartbeat-stops-all-clones.md)). That is worse than
+old data under a setting that accepts any age.
 
-**Cost.** Such a server does not scale out while a host that it needs is down, and does so slowly while one that it does not need is.
-
-Open within a `max_age`, since the author has accepted data of that age, and for a program that starts without its data. It is also open where
-the failure cannot be read, as under TLS, and in Go functions. One of those with no `max_age` is refreshed in place, so a replica would lack
-what the refreshes brought.
-
-**Test.** `TestReplicaTakesThePlaceOfACloneThatMustNotServe`, and `TestCloneWithNoMaxAgeDoesNotServeAfterAFailedReload`, which ends with the
-expected failure.
+**Test.** `TestCloneWithNoMaxAgeDoesNotServeAfterAFailedReload`, an expected failure.

@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/outbound"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
-	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // This file judges the calls of a new clone's overdue timers.
@@ -77,25 +75,4 @@ func (o *overdueCalls) judge(ctx context.Context, in *instance) error {
 		"clone's place. If every clone may make it, list the host under background_hosts\n", host)
 	in.end()
 	return fmt.Errorf("%w (%s)", runtime.ErrUndeclaredCall, host)
-}
-
-// followReloads returns what tells, once a clone has caught up, whether a host is down that start-up has
-// loaded from and that timers call. That counts only if no max_age bounds the age of the data.
-func followReloads(spec runtime.CloneSpec, tap *egress.Tap) (judge func() error) {
-	fn := spec.Function
-	sources := slices.DeleteFunc(slices.Sorted(maps.Keys(fn.Start.Reads)), func(to string) bool {
-		return !fn.Start.Reads[to].Answered || !outbound.Lists(fn.BackgroundHosts, to)
-	})
-	if !spec.MustReload || fn.Clone.Mode != manifest.CloneOn || fn.Clone.MaxAge != manifest.Never || len(sources) == 0 {
-		return func() error { return nil }
-	}
-	_, record := reads.WithRecord(context.Background())
-	tap.Reads = record
-	return func() error {
-		defer record.Seal()
-		if at := slices.IndexFunc(sources, record.IsDown); at >= 0 {
-			return fmt.Errorf("%w (%s)", runtime.ErrReloadFailed, sources[at])
-		}
-		return nil
-	}
 }

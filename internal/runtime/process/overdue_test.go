@@ -68,16 +68,10 @@ func TestCloneWithNoMaxAgeDoesNotServeAfterAFailedReload(t *testing.T) {
 		fmt.Fprint(w, 100)
 	})
 	s := mustDeployShop(t, prices, `fetch("/price"); every(0.5, lambda: warming() or fetch("/price"))`)
-	s.fn.Start.Reads = map[string]manifest.HostReads{prices.host: {Answered: true}}
 	must(s.cloneAsANodeDoes()).Kill()
 	down.Store(true)
-	if _, err := s.cloneAsANodeDoes(); !errors.Is(err, runtime.ErrReloadFailed) {
-		t.Errorf("its start gave %v", err)
-	}
-
 	bug := testenv.KnownBug(t, "K11")
-	s.fn.Clone.MaxAge = time.Hour
 	if _, err := s.cloneAsANodeDoes(); err == nil {
-		bug.Errorf("within a max_age, it serves the snapshot's price")
+		bug.Errorf("it serves the snapshot's price")
 	}
 }

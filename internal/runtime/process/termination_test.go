@@ -25,12 +25,13 @@ sold = []
 signal.signal(signal.SIGTERM, flush)`
 	cases := map[string]func(*testing.T){}
 	for name, c := range map[string]struct{ script, before string }{
-		"its child":                     {python + "server.py; true", child},
-		"its child, under two scripts":  {"sh -c '" + python + "server.py; true'; true", child},
-		"its child, under a trap":       {"bash -c 'trap true TERM; " + python + "server.py; true'; true", child},
-		"its child, under a first trap": {"trap true TERM; " + python + "server.py; true", child},
-		"its child, under a relay":      {"bash -c '" + python + `server.py & trap "kill $!" TERM; wait; wait'; true`, child},
-		"one beside it":                 {sender + " & " + python + "server.py; true", ""},
+		"its child":                                     {python + "server.py; true", child},
+		"its child, under two scripts":                  {"sh -c '" + python + "server.py; true'; true", child},
+		"its child, under a trap":                       {"bash -c 'trap true TERM; " + python + "server.py; true'; true", child},
+		"its child, under a first trap":                 {"trap true TERM; " + python + "server.py; true", child},
+		"its child, under a relay":                      {"bash -c '" + python + `server.py & trap "kill $!" TERM; wait; wait'; true`, child},
+		"its child, under a relay that keeps its input": {"bash -c '" + python + `server.py <&0 & trap "sleep 1; kill $!; wait" TERM; wait'; true`, child},
+		"one beside it":                                 {sender + " & " + python + "server.py; true", ""},
 	} {
 		for _, cloned := range []bool{false, true} {
 			cases[fmt.Sprint(name, ", cloned=", cloned)] = func(t *testing.T) {

@@ -186,9 +186,9 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	if in.ahead != nil {
 		ctx, spec.Hold = in.ahead.ctx, p.holdSpare(in.ahead, img, &unpin)
 	}
-	spec.MustDeclare, spec.MustReload = true, true
+	spec.MustDeclare = true
 	process, err := start(ctx, spec)
-	if wantsStandIn(err) && ctx.Err() == nil {
+	if errors.Is(err, runtime.ErrUndeclaredCall) && ctx.Err() == nil {
 		tries = coldSampleTries
 		ctx, cancel = context.WithTimeout(p.ctx, instances.StartLimit+fn.WarmupTimeout)
 		defer cancel()

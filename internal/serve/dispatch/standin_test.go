@@ -17,7 +17,7 @@ type doubter struct {
 }
 
 func (d doubter) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
-	if spec.MustDeclare && d.ofClones == runtime.ErrUndeclaredCall || spec.MustReload && d.ofClones == runtime.ErrReloadFailed {
+	if spec.MustDeclare {
 		return nil, d.ofClones
 	}
 	return d.freezer.Clone(ctx, spec)
@@ -37,10 +37,7 @@ func TestReplicaTakesThePlaceOfACloneThatMustNotServe(t *testing.T) {
 		serves               string
 	}{
 		{runtime.ErrUndeclaredCall, nil, event.ModeCold},
-		{runtime.ErrUndeclaredCall, runtime.ErrLacksData, ""},
-		{runtime.ErrReloadFailed, nil, event.ModeCold},
-		{runtime.ErrReloadFailed, errors.New("it exited"), ""},
-		{runtime.ErrReloadFailed, runtime.ErrLacksData, event.ModeLocal},
+		{runtime.ErrUndeclaredCall, errors.New("it exited"), ""},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFreezer(t, img, 1)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,14 +21,17 @@ import (
 type termination struct {
 	first              int
 	serving, signalled map[int]bool
-	ran                []int     // as the termination began, and so not by a trap
-	othersBy           time.Time // when the rest get theirs even so, since a server may never end
+	ran                map[int]string // where each process waited as the termination began; none is a trap's
+	othersBy           time.Time      // when the rest get theirs even so, since a server may never end
 }
 
 func newTermination(order Order, first int) *termination {
 	t := &termination{
 		first: first, serving: map[int]bool{}, signalled: map[int]bool{first: true},
-		ran: serversProcesses(), othersBy: time.Now().Add(order.HeadStart),
+		ran: map[int]string{}, othersBy: time.Now().Add(order.HeadStart),
+	}
+	for _, pid := range serversProcesses() {
+		t.ran[pid] = waitOf(pid)
 	}
 	for _, pid := range order.Serving {
 		for ; pid > 1; pid = parentOf(pid) {
@@ -57,7 +61,20 @@ func (t *termination) isAbandoned(pid int, firstEnded bool) bool {
 	if parent == 1 {
 		return firstEnded || pid == t.first
 	}
-	return t.signalled[parent] && slices.Contains(t.ran, pid) && isShell(parent) && isInForeground(pid, parent)
+	_, ran := t.ran[pid]
+	return ran && t.signalled[parent] && isShell(parent) && isInForeground(pid, parent) && t.isUnmoved(parent)
+}
+
+// isUnmoved reports whether a process that has been signalled waits where it did before. Until it has taken the signal it does not wait.
+func (t *termination) isUnmoved(pid int) bool { return t.ran[pid] != "" && waitOf(pid) == t.ran[pid] }
+
+// waitOf returns the stack pointer and the address of the system call that a process waits in, or "".
+func waitOf(pid int) string {
+	call, _ := readProc(pid, "syscall") // it may have ended
+	if words := strings.Fields(string(call)); len(words) > 2 {
+		return strings.Join(words[len(words)-2:], " ")
+	}
+	return ""
 }
 
 // isInForeground goes by what a shell gives a command in the background: /dev/null anew as its input, or a group of its own.
