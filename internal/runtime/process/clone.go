@@ -44,13 +44,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 		}
 	}
 	b.overdue = guardCalls(spec, &b.tap)
-	judgeReloads := followReloads(spec, &b.tap)
-	err = in.start(ctx, t, b)
-	if stale := judgeReloads(); err == nil && stale != nil {
-		err = stale
-		in.letFinish() // its hook may have taken work
-	}
-	if err != nil {
+	if err := in.start(ctx, t, b); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
 	go in.watch(img, newBudget(spec, t.platform))

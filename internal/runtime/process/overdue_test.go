@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/testkit/testenv"
@@ -17,7 +16,7 @@ import (
 // cloneAsANodeDoes waits until the timers of these tests are overdue.
 func (s *subject) cloneAsANodeDoes() (runtime.Instance, error) {
 	time.Sleep(500 * time.Millisecond)
-	return s.Clone(s.t.Context(), runtime.CloneSpec{ID: "clone", Function: s.fn, Image: s.whole(), MustDeclare: true, MustReload: true})
+	return s.Clone(s.t.Context(), runtime.CloneSpec{ID: "clone", Function: s.fn, Image: s.whole(), MustDeclare: true})
 }
 
 func TestCloneRunsNoJobThatTheDeployDidNotSee(t *testing.T) {
