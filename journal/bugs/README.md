@@ -461,6 +461,7 @@ Models found these at a219218a, each testing one part from outside.
 - [R23](bug-r23-a-direct-request-lost-its-events.md): a direct request got an event stream without its events
 - [K4](bug-k4-half-an-answer-of-a-killed-worker.md): half an answer of a killed worker passed as whole
 - [K12](bug-k12-haproxy-hid-an-abort.md): HAProxy in `mode http` hid an abort from an HTTP/2 client
+- [K47](bug-k47-a-request-hidden-in-a-body.md): a server that reads no body and ignores `Connection: close` runs a request hidden in the body
 - [X3](bug-x3-haproxy-passed-a-clients-claims.md): the manual's HAProxy line let a client choose its scheme and host
 - [R7](bug-r7-an-unread-upload-held-up-others.md): an unread upload held up other clients' requests
 - [R15](bug-r15-a-cut-stream-lost-its-lane.md): a Go function lost a lane with each stream that was cut
@@ -472,6 +473,12 @@ Models found these at a219218a, each testing one part from outside.
 - [R8](bug-r8-a-long-header-ended-a-connection.md): a long header in HTTP/2 ended its connection's other requests
 - [R11](bug-r11-a-long-trailer-closed-a-link.md): a trailer of over 1,024 fields closed a link
 - [R12](bug-r12-a-quiet-gateways-old-certificate.md): a quiet gateway served its old certificate once more
+- [K17](bug-k17-a-silent-link-looks-like-a-lost-node.md): requests get `node_lost` between healthy nodes while copies fill a link
+- [K19](bug-k19-node-lost-comes-late.md): on busy cores, `node_lost` comes after its bound
+- [K30](bug-k30-an-unused-connection-closed-silently.md): a request got an EOF from a healthy gateway
+- [K32](bug-k32-a-flood-from-many-addresses.md): a flood costs buyers some of their requests
+- [K33](bug-k33-buyers-refused-during-a-search.md): buyers got 429 while stalled clients were about to be shed
+- [K38](bug-k38-a-server-used-up-the-ports.md): a server used up a node's ports to a host
 
 ### Releases and renewals
 
@@ -527,8 +534,13 @@ Models found these at a219218a, each testing one part from outside.
 - [N17](bug-n17-calls-of-other-revisions.md): planners knew only the main revision's calls
 - [Q4](bug-q4-a-trace-cut-sound-streams.md): a trace cut a sound clone's streams
 - [R17](bug-r17-streams-failed-delete-and-set.md): open streams made `delete` and `set` fail
+- [K21](bug-k21-a-shop-did-not-recover-from-a-lost-site.md): a shop did not recover from a lost site
 - [K29](bug-k29-one-place-and-a-hang.md): a function with one place refuses all buyers while a scrape or a handler hangs in it
+- [K31](bug-k31-slow-requests-were-noticed-too-late.md): a burst of slow requests is refused while quota is free
+- [K34](bug-k34-a-higher-priority-kept-its-chance-peaks.md): in a full cluster, a higher priority kept over half of the room for a load that needs a quarter
+- [K35](bug-k35-starved-cores-miss-deadlines.md): with over ten runnable threads for each core, a scale-out misses its deadline
 - [K74](bug-k74-fenced-though-members-cut-from-the-lead-reach-it.md): fencing powered off a selling node that only members cut from the lead reached
+- [K75](bug-k75-a-restart-frees-places-that-the-host-counts.md): after a node's restart, a host has more connections than `connection_limits`
 
 ### Programs and their clones
 
@@ -706,6 +718,7 @@ Models found these at a219218a, each testing one part from outside.
 - [J1571](bug-j1571-description-outlasts-search-path.md): within a transaction, a statement's description outlasted a query that changed the `search_path`
 - [J1572](bug-j1572-half-a-second-to-finish.md): after a handler hung, a Go instance had half a second to take the order to finish
 - [J1573](bug-j1573-no-room-for-a-last-call.md): a stopping instance's call fails if its callee has no instance, and holds or minimums have all other room
+- [J1574](bug-j1574-setting-that-no-text-shows.md): behind PgBouncer, a setting with a made-up name stays for later requests if no statement or stored function shows it
 - [J1580](bug-j1580-drain-ends-the-only-rights-instance.md): at a full quota, a drain ends the last instance though no successor can start
 - [J1590](bug-j1590-hooks-behind-an-unknown-proxy.md): a server behind an unknown proxy gets a hook too often, or none after a restart
 - [J1600](bug-j1600-namesake-reads-what-a-clone-runs.md): an account with the number of an image's User reads the parent, and programs that a clone runs
@@ -721,3 +734,12 @@ Models found these at a219218a, each testing one part from outside.
 - [J1708](bug-j1708-keys-in-secrets-are-logged.md): a key is logged whole if its secret has it as a URL's user, or as a name in JSON
 - [J1709](bug-j1709-upgrade-with-lone-voter-stops-sales.md): with a lone voter and one stopped member, the upgrade from 0.3 ends all sales
 - [J1710](bug-j1710-copy-gets-the-holds-time.md): behind PgBouncer, rows that a `Conn` copies in get the time of its statement before
+- [J1720](bug-j1720-refused-upload-keeps-a-server-from-closing.md): after one refused upload, a server in HTTP/2 cannot close, and loses its confirmed orders
+- [J1722](bug-j1722-agent-for-heaps-in-a-confined-child.md): a replica in HTTP/2 cannot run a script under Node.js's permission model
+- [J1723](bug-j1723-clone-cannot-read-its-own-processes.md): in a cloned image with a `User`, a child cannot open its parent's `/proc/PID/fd`
+- [J1724](bug-j1724-drain-waits-for-an-optional-host.md): at a full quota, `node drain` waits for a host that the server starts without
+- [J1725](bug-j1725-renewal-leaves-a-start-up-lock-held.md): with every host up, a renewal leaves a start-up lock held, and no later start succeeds
+- [J1726](bug-j1726-drain-ends-the-last-instance-of-a-full-pool.md): `node drain` ends a function's last instance though its successors fail, if its pool is at the connection limit
+- [J1727](bug-j1727-new-secret-waits-after-optional-data-grows.md): replicas get no new secret once optional data that they read under TLS has grown
+- [J1728](bug-j1728-failed-heartbeat-stops-all-clones.md): a server that reloads nothing gets no instance while its heartbeat fails
+- [J1729](bug-j1729-background-server-taken-for-a-foreground-one.md): after a loop that reads a file, a script's background server gets two SIGTERMs, and loses its confirmed orders
