@@ -11,10 +11,11 @@ is stopped, though the server lives on for 6 s.
 retires a connection if more than `concurrency` plus 8 are idle, and `terminate` closes them all. Node.js destroys a closed
 session's streams with what they have buffered.
 
-**Fix.** A connection that has lately carried a body is ended by GOAWAY, and the server closes it when its handlers are done. Nothing
-on the wire shows how much of the last window has been read, so the exchange itself cannot wait for that.
+**Fix.** A connection that has lately carried a body stays open for as long as that needs at 1 KiB a second, up to two minutes, and at
+a stop for a third of `grace`. Nothing on the wire shows how much of the last window has been read. A GOAWAY was
+[wrong](bug-j1720-refused-upload-keeps-a-server-from-closing.md).
 
 **Test.** `TestH2CServerReadsAnAnsweredBodyThoughItsConnectionIsNotKept`.
 
-**Cost.** A server that ignores GOAWAY keeps such a connection for two minutes, and an instance has up to 1,024 of them. gRPC calls
-do not count. A server that exits at SIGTERM without finishing its handlers still loses what they had not read.
+**Cost.** An instance has up to 1,024 such connections, and a server that waits for them ends later. gRPC calls do not count. What
+a handler has not read by those times is still lost.

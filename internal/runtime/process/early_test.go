@@ -132,3 +132,24 @@ func TestDirectRequestForEndlessEventsCostsNoInstance(t *testing.T) {
 		})
 	}
 }
+
+func TestBodyThatIsNeverReadDoesNotKeepAnH2CServerFromEnding(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inNode(t, `const server = require('http2').createServer((request, response) => {
+  if (request.url !== '/upload') return response.end();
+  request.stream.once('data', () => { request.stream.pause(); setTimeout(() => response.end(), 100) });
+}).listen(8080);
+setInterval(() => {}, 1000);
+process.on('SIGTERM', () => server.close(() => process.exit()))`)
+	fn.Protocol, fn.Grace = manifest.ProtocolH2C, 10*time.Second
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	if _, err := open(t, in, exchange.Request{Head: request("POST", "/upload", strings.Repeat("x", 60_000))}).Rest(); err != nil {
+		t.Fatal(err)
+	}
+	in.Stop()
+	<-in.Gone()
+	if why := in.(interface{ CutOff() string }).CutOff(); why != "" {
+		t.Error(why)
+	}
+}

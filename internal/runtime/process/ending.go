@@ -70,6 +70,8 @@ const tidyingPart = 40
 func (in *instance) terminate() {
 	in.caller.BeginGrace()
 	in.kept.retire() // a server may wait for them to close
+	// It may also wait for one whose body it will never read, and then needs the rest of its grace.
+	defer time.AfterFunc(in.fn.Grace/3, in.kept.end).Stop()
 	if in.dismissal.Load() == nil {
 		in.awaitIdleThreads(in.fn.Grace / tidyingPart)
 	}

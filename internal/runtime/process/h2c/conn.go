@@ -23,8 +23,8 @@ const (
 	lastStreamID             = 1<<31 - 1
 	// partingTime is how long a server has to take a stream's last frames, and to close a connection that is retired.
 	partingTime = time.Second
-	// readOnTime is how long a server has to read the last window of a body, which is ample for a first one at 1 KiB a second.
-	readOnTime = 2 * time.Minute
+	// A server has between these times to read the last window of a body: a second more for each KiB.
+	leastReadOnTime, readOnTime = 3 * time.Second, 2 * time.Minute
 )
 
 // ErrRefused says that the server has not begun with a request, and never will. No other error does.

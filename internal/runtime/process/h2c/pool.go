@@ -10,11 +10,9 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
-// mostParting bounds the connections that wait for their server to close them. Beyond it the oldest is not waited for.
+// mostParting bounds the connections that stay open for a body to be read. Beyond it the oldest is not waited for.
 const mostParting = 1024
 
 // A Socket is a connection to the server.
@@ -90,7 +88,8 @@ func (p *Pool) put(c *conn, reusable bool) {
 }
 
 // retire ends a connection, with mu held. A handler may still be reading a body that has been sent and answered, which nothing
-// on the wire shows, and Node.js drops that with the connection. So such a server is told to go away, and closes when it is done.
+// on the wire shows, and Node.js drops that with the connection. So such a one stays open for a while.
+// It gets no GOAWAY, after which Node.js would not notice its close.
 func (p *Pool) retire(c *conn) {
 	switch readBy := c.bodiesReadBy(); {
 	case !p.open[c] || slices.Contains(p.parting, c):
@@ -103,7 +102,6 @@ func (p *Pool) retire(c *conn) {
 		}
 		p.parting = append(p.parting, c)
 		_ = c.socket.SetReadDeadline(readBy) // fails only if it is closed
-		go c.write(func() error { return c.framer.WriteGoAway(0, http2.ErrCodeNo, nil) })
 	}
 }
 

@@ -23,7 +23,7 @@ type Stream struct {
 	answer
 	window      int  // for sending
 	begun, sent bool // the request's head, and its end
-	fed         bool // it has a body
+	fed         int  // bytes of the body
 	widened     bool // the server has asked for more of the body
 	reset       bool // by the server
 	failure     error
@@ -100,7 +100,7 @@ func (s *Stream) reserve(wanted int, last bool) (size int, open bool) {
 	for ; s.failure == nil; c.changed.Wait() {
 		if size = max(0, min(wanted, frameBytes, s.window, c.window)); size > 0 || wanted == 0 {
 			s.window, c.window, s.sent = s.window-size, c.window-size, last && size == wanted
-			s.fed = s.fed || size > 0
+			s.fed += size
 			return size, true
 		}
 	}
@@ -142,8 +142,8 @@ func (s *Stream) Close() {
 	c.mu.Lock()
 	c.stream = nil
 	unfinished, answered := s.begun && !s.reset && !(s.sent && s.whole), s.whole
-	if s.fed && s.sent && answered && !strings.HasPrefix(s.head.Header.Get("Content-Type"), "application/grpc") { // whose status ends a call both ways
-		c.readBy = time.Now().Add(readOnTime)
+	if s.fed > 0 && s.sent && answered && !strings.HasPrefix(s.head.Header.Get("Content-Type"), "application/grpc") { // whose status ends a call both ways
+		c.readBy = time.Now().Add(max(time.Until(c.readBy), min(leastReadOnTime+time.Duration(s.fed>>10)*time.Second, readOnTime)))
 	}
 	c.mu.Unlock()
 	if unfinished {
