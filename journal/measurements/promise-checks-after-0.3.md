@@ -204,3 +204,45 @@ J1500 to J1506 came from these, and their pages have their runs.
 - With room for 12, `scale` to 11 of a caller whose sample calls a function with `min: 1` failed at 8. The samples gave that callee an
   instance in each of three sites, out of the hold's room.
 - Just after J1506, a node began and gave up a start about every 30 ms. Steady load did not cause that.
+
+## Seeds from 174001, at 87c6fd03 and 8c0938d9
+
+A model ran these on nine cores, beside many other clusters. Random faults lasted 90 s. The other scenarios were not run.
+
+| Scenario | Commit | Seed | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|---|---|
+| `commands` | 87c6fd03 | 174001 | 1,137 | 1 | 18 | Held |
+| `drains` | 87c6fd03 | 174001 | 8,164 | 10 | 9 | Held |
+| `etcd` | 87c6fd03 | 174001 | 19,419 | 3 | 11 | Held |
+| `faults` | 87c6fd03 | 174001 | 46,614 | 23 | 133 | Held |
+| `fence` | 87c6fd03 | 174001 | 24,318 | 8 | 5 | Held |
+| `isolated` | 87c6fd03 | 174002 | 6,954 | 1 | 2 | Held |
+| `late` | 87c6fd03 | 174002 | 2,173 | 0 | 42 | Held |
+| `lingering` | 87c6fd03 | 174002 | 594 | 0 | 9 | Held |
+| `oldhold` | 87c6fd03 | 174002 | 0 | 8 | 3 | Held |
+| `release` | 87c6fd03 | 174001 | 16,648 | 1 | 13 | Held |
+| `republish` | 87c6fd03 | 174002 | 0 | 0 | 6 | Held |
+| `servers` | 87c6fd03 | 174002 | 763 | 3 | 7 | Held |
+| `shop-cut-drains` | 87c6fd03 | 174001 | 15,067 | 25 | 141 | Held |
+| `shop-drains` | 8c0938d9 | 174003 | 15,031 | 16 | 166 | Held |
+| `shop-long-drains` | 87c6fd03 | 174002 | 15,615 | 14 | 170 | Failed: 1 of 382 streams lost its grace |
+| `shop-long-drains` | 8c0938d9 | 174003 | 15,485 | 12 | 157 | Failed: 1 of 378 streams lost its grace |
+| `shop` | 87c6fd03 | 174002 | 15,561 | 28 | 134 | Held |
+| `strand` | 87c6fd03 | 174001 | 11,179 | 3 | 6 | Held |
+| `withdraw` | 87c6fd03 | 174002 | 572 | 1 | 5 | Held |
+
+In seed 174002, a callee's stream was cut 0.7 s after its rollback at a full quota, as planning returned to a drained node. That led to
+[J1743](../bugs/bug-j1743-stalled-planner-cuts-streams.md), but was not shown to have the same cause. In seed 174003, a replaced replica's
+stream was cut 6 s after it began. That was not traced, and may be J1507.
+
+| Check, at 87c6fd03 | Seed | Cases | Verdict |
+|---|---|---|---|
+| Buffered orders | 174001 | 1,260 confirmed orders, 46 flushes | Held |
+| The same, with stops during a drain, release or scale | 174002 | 1,101 confirmed orders, 26 flushes | Held |
+| A full cluster, with 5 faults | 174001 | 1,224 counts against a quota, 13 checks of claims | Held; no connection reached the limit |
+
+J1740 to J1743 came from chosen cases, and their pages have their runs. These others held, once each:
+
+- A caller's flush after `--drain-timeout`, straight to a callee with a quota of 1, on its own node or on another that stops with it.
+- A higher priority's streams on retired instances, under a lower priority's load in a full cluster.
+- Streams that are open before a second release at a full quota.
