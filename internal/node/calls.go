@@ -36,6 +36,11 @@ func (n *node) callGraph() chain.Graph {
 	return graph
 }
 
+func (n *node) runsACaller() bool {
+	graph := n.callGraph()
+	return slices.ContainsFunc(*n.loop.functions.Load(), func(f *function) bool { return len(graph[f.name]) > 0 && f.pool.Status().Live > 0 })
+}
+
 func askingPeriod(view *catalog.View) time.Duration {
 	return max(askEvery, askPerNode*time.Duration(len(view.Members)))
 }

@@ -55,11 +55,13 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 	front.Drain(closing)
 	// With no successor, other nodes' instances may still need this one's, its vote and its planner.
 	together := !n.drainer.reached(rules.Replacing) && len(n.callGraph()) > 0
-	if !together {
+	// And the last calls of an instance that has outlasted the drain may come back by way of another node.
+	mayBeCalled := together || n.runsACaller()
+	if !mayBeCalled {
 		n.mesh.Drain(closing)
 	}
 	late := closing.Err() != nil
-	if n.finishInstances(closing, together); draining.Err() == nil && !together {
+	if n.finishInstances(closing, together); draining.Err() == nil && !mayBeCalled {
 		return
 	}
 	lastWord, cancel := context.WithTimeout(context.Background(), lastWordTime)

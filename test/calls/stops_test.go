@@ -3,12 +3,14 @@ package calls_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
@@ -47,6 +49,32 @@ func TestARequestThatOutlastsAStopCostsItsInstanceNoGrace(t *testing.T) {
 			t.Error("the instance was killed with no time to finish")
 		}
 	})
+}
+
+func TestLastCallComesBackToAStoppingNodeByWayOfAnother(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "go", []int{3})
+	s.paths.HandleFunc("/work", func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) })
+	node := s.Nodes[2]
+	node.Args = append(node.Args, "--drain-timeout=8s", "--drain-delay=0s")
+	clustertest.Restart(t, node)
+	receipts := s.newStop("receipts")
+	receipts.open()
+	checkout, ledger := s.function("checkout", "payment"), s.function("ledger")
+	ledger.Quota, checkout.Grace, checkout.Env["AT_END"] = 1, manifest.MaxGrace, "first="+s.host.URL+"/work&to=payment,ledger&last="+receipts.url
+	for _, fn := range []manifest.Function{ledger, s.function("payment", "ledger"), checkout} {
+		s.deploy(fn)
+	}
+	s.place("ledger", node.Name)
+	s.place("payment", "s0-n0")
+	s.place("checkout", node.Name)
+	response, err := client.Get(node.GatewayURL() + "/function/checkout/?flush=1&last=" + s.newStop("never").url)
+	must(t, err)
+	defer response.Body.Close()
+	before := len(receipts.arrived)
+	if must(t, node.Stop(patience)); len(receipts.arrived) == before {
+		t.Error("the last call did not arrive")
+	}
 }
 
 func TestANodeWhoseDrainEndsAStreamPassesItsRightOn(t *testing.T) {
