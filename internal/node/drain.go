@@ -173,8 +173,6 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 	await("another voter to lead etcd", catalogPatience, func() bool { return !dr.catalog.YieldLeadership() })
 	announced := dr.announce(ctx)
 	if len(*dr.loop.functions.Load()) > 0 {
-		watching, stopWatching := context.WithCancel(ctx)
-		go dr.watchPermits(watching)
 		pause(2 * rules.PlanningRound) // one for new planners to take over
 		await("other nodes to get its images", rules.ImagePatience, func() bool { return !dr.loop.expecting() })
 		for ctx.Err() == nil && !poll.Closed(dr.catalog.Done()) {
@@ -187,7 +185,6 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 			for d.waitingFor.Store(&obstacle); pause(rules.PlanningRound) && dr.obstacle(ctx, d) == obstacle; {
 			}
 		}
-		stopWatching()
 		dr.enter(rules.Unlisted)
 		pause(rules.PlanningRound)
 	}

@@ -10,43 +10,12 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/outbound"
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// Some successors cannot start until a draining node's instances have ended, since those hold the connection permits or the rights.
+// Some successors cannot start until a draining node's instances have ended, since those hold the rights.
 
-const (
-	// A successor lacks permits if it is not ready after twice its usual start and permitSlack,
-	// and none has been free within permitSlack.
-	permitSlack = 3 * time.Second
-	permitPoll  = 250 * time.Millisecond
-	// hostPatience is for a host to accept a connection.
-	hostPatience = 3 * time.Second
-)
-
-// watchPermits tells the rules of each function whose successors wait for permits that this node holds, until ctx ends.
-func (dr *drainer) watchPermits(ctx context.Context) {
-	neededSince, fullAt := map[*function]time.Time{}, map[string]time.Time{}
-	for ok := true; ok; ok = poll.Sleep(ctx, permitPoll) {
-		for _, host := range dr.permits.Contended(ctx) {
-			fullAt[host] = time.Now()
-		}
-		dr.loop.do(func() {
-			for _, f := range *dr.loop.functions.Load() {
-				spec, inTheWay := f.record.Spec, false
-				if o := f.rules.Outlook(); neededSince[f].IsZero() && (o.Starting+o.Overdue > 0 || o.Refusal != "") {
-					neededSince[f] = time.Now()
-				}
-				late := !neededSince[f].IsZero() && time.Since(neededSince[f]) > 2*spec.Start.Took+permitSlack
-				for host, at := range fullAt {
-					_, opens := spec.Start.Reads[host] // a start that does not connect there fails for another reason
-					inTheWay = inTheWay || opens && late && time.Since(at) < permitSlack && outbound.LimitOf(spec.ConnectionLimits, host) > 0
-				}
-				f.rules.SetInTheWay(inTheWay)
-			}
-		})
-	}
-}
+// hostPatience is for a host to accept a connection.
+const hostPatience = 3 * time.Second
 
 // lackOfSuccessors words what the successors of a function's last instances would lack, as far as that shows without a start.
 func (dr *drainer) lackOfSuccessors(ctx context.Context, d *drain) string {

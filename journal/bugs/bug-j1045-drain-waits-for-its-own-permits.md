@@ -1,6 +1,6 @@
 # J1045: a draining node waits for a successor that needs the connection permits which it holds itself
 
-Found at a219218a by a model testing the operator's tools from outside.
+Open. Found at a219218a by a model testing the operator's tools from outside.
 
 **How it showed.** Four nodes, with default settings. A Node.js server opens a pool of 10 connections to a host, tries each again
 every 0.2 s, and listens 2 s after all are open. Its manifest limits that host to 15 under `connection_limits`. One replica runs,
@@ -16,10 +16,8 @@ starting. `internal/control/connlimit` frees a permit only when its connection c
 of the other, and the error names neither the function nor the limit. The gap in service may be unavoidable under such a limit,
 but the wait is not.
 
-**Fix.** The drain waits no longer for a function if its successors have had twice their usual start and 3 s, and the fleet has no
-permit left for a host to which this node has connections.
+**What was tried** (e5c7d43e). The drain waited no longer if successors were late, and the fleet had no permit left for a host to
+which this node had connections. But successors that fail for another cause look the same, and the drain then took the function
+down (J1726, J1740). That is worse than a drain that waits, so it was undone. `node stop` ends such an instance.
 
-**Cost.** The successor finishes its start only after the old instance has ended, so buyers wait or are refused for that time if no
-other instance runs. Two pools of 10 do not fit a limit of 15.
-
-**Test.** `TestDrainEndsAnInstanceWhosePermitsItsSuccessorNeeds`.
+**Test.** `TestDrainEndsAnInstanceWhosePermitsItsSuccessorNeeds`, an expected failure.

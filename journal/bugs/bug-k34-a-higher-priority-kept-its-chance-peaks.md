@@ -23,3 +23,6 @@ priority's demand takes what is beyond a higher one's headroom, but not its last
 **Test.** `TestCrowdedFleetsComeToAFairRest` asks for half of the room again, and still bounds what the higher priority loses.
 
 **Cost.** In a full site, a higher priority has fewer idle instances for a sudden rise.
+
+At first the fix let a lower priority keep a node that a higher one's `scale --nodes` had named. `TestLastCallFindsRoomBesideAHoldOnAllTheRest`
+failed for that, and named places are now kept too.

@@ -17,3 +17,6 @@ up their three attempts with over 3.5 s left, early in the scale-out, while a pe
 
 **Not fixed.** Those eleven might have been served if a peer's refusal cost no attempt while more instances are expected. That changes routing
 under every overload, and was not tried. Both tests are unchanged. The six others that once failed in this way were not run.
+
+`TestRollingRestartLosesNoRequest` lost 161 of 1,045 orders once, at a quota of 1 and a load of 200 on 32 cores. The successor was ready
+1.3 s after the old instance had gone, and the refusals that were printed came 3 s later. That was not traced further.

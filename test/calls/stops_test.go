@@ -72,8 +72,8 @@ func TestLastCallComesBackToAStoppingNodeByWayOfAnother(t *testing.T) {
 	must(t, err)
 	defer response.Body.Close()
 	before := len(receipts.arrived)
-	if must(t, node.Stop(patience)); len(receipts.arrived) == before {
-		t.Error("the last call did not arrive")
+	if must(t, node.Stop(patience)); len(receipts.arrived) == before || strings.Contains(node.LogTail(20), "open call") {
+		t.Error("the last call was cut off")
 	}
 }
 

@@ -104,7 +104,12 @@ func TestDrainKeepsAnInstanceWhoseSuccessorsFailToStart(t *testing.T) {
 func TestDrainEndsAnInstanceWhosePermitsItsSuccessorNeeds(t *testing.T) {
 	t.Parallel()
 	l := newLeaver(t, 6, 4, 6)
-	check(t, l.drain(t, time.Minute))
+	bug := testenv.KnownBug(t, "J1045")
+	err := l.drain(t, 20*time.Second)
+	if err != nil && strings.Contains(err.Error(), "still draining") {
+		bug.Fatalf("%v", err)
+	}
+	check(t, err)
 	clustertest.Eventually(t, func() error {
 		tree, err := l.cluster.Client().Tree(t.Context(), l.function)
 		if err == nil && !slices.ContainsFunc(tree.Instances, (*apiv1.Instance).GetReady) {

@@ -98,6 +98,19 @@ func TestDrainKeepsAnInstanceWithPermitsThatNoStartNeeds(t *testing.T) {
 	}
 }
 
+func TestDrainKeepsAnInstanceWithPermitsThatItsFailingSuccessorsNeverReach(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.write(fmt.Sprintf("connection_limits: {%q: 2}", s.other.Listener.Addr()))
+	s.run("deploy", s.dir, "-e", "EXITS=1", "-e", "OPENS=1", "-e", "POOL="+s.other.URL)
+	s.awaitQuote("first 5000")
+	clustertest.Get(t, s.url()+"connect")
+	s.status.Store(http.StatusServiceUnavailable)
+	if s.drainSole("which they fail to", 3) == nil {
+		t.Error("the drain has ended the replica")
+	}
+}
+
 func TestDrainAtAFullQuotaDoesNotWaitForAnOptionalHost(t *testing.T) {
 	t.Parallel()
 	s, bug := newShop(t, manifest.RuntimeProcess), testenv.KnownBug(t, "J1724")

@@ -93,26 +93,6 @@ func (l *Limiter) holdsAny() bool {
 	return len(l.hosts) > 0
 }
 
-// Contended names the hosts to which this node has connections open, and for which the fleet has no permit left.
-func (l *Limiter) Contended(ctx context.Context) (names []string) {
-	limits := map[string]int{}
-	l.mu.Lock()
-	for name, h := range l.hosts {
-		if h.inUse > 0 {
-			limits[name] = h.limit
-		}
-	}
-	l.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
-	defer cancel()
-	for name, limit := range limits {
-		if taken, err := l.catalog.PermitsTaken(ctx, name); err == nil && taken >= limit {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
 // host needs the lock.
 func (l *Limiter) host(name string) *host {
 	if l.hosts[name] == nil {

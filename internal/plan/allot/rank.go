@@ -108,7 +108,7 @@ func (b bid) leavesStranger(other *Claim, node int) (inSite, onNode int) {
 	case other.Priority > b.Priority && other.Reserve > 0:
 		return max(held, other.Want), heldHere
 	case other.Priority > b.Priority && b.kind >= Demand: // or it would keep what a chance peak has started
-		return max(held, other.Want, 1), heldHere
+		return max(held, other.Want, 1), max(heldHere, p.Named)
 	case other.Priority > b.Priority:
 	case b.nth == 1 && b.RunsNowhere && other.RunsElsewhere:
 		return held, heldHere

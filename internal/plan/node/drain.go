@@ -71,9 +71,6 @@ func (n *Node) Expecting() bool {
 	})
 }
 
-// SetInTheWay says whether the instances here hold something without which their successors cannot start. A drain then waits for none.
-func (f *Function) SetInTheWay(inTheWay bool) { f.inTheWay = inTheWay }
-
 // WatchRelief returns a check that other nodes have taken over from this one's instances.
 func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 	functions := slices.Collect(n.eachDeployed)
@@ -81,7 +78,7 @@ func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 	return func(now time.Duration) bool {
 		all := true
 		for i, f := range functions {
-			all = (reliefs[i].Check(now, f.pool.Status().Ready, f.outlook) || f.inTheWay) && all
+			all = reliefs[i].Check(now, f.pool.Status().Ready, f.outlook) && all
 		}
 		return all
 	}
@@ -90,7 +87,7 @@ func (n *Node) WatchRelief() (relieved func(now time.Duration) bool) {
 // Irreplaceable names a function whose instances here have successors that fail to start, or returns "".
 func (n *Node) Irreplaceable() string {
 	for f := range n.eachDeployed {
-		if f.succession.Fails(n.now, f.pool.Status().Ready, f.outlook) && !f.inTheWay {
+		if f.succession.Fails(n.now, f.pool.Status().Ready, f.outlook) {
 			return f.name
 		}
 	}

@@ -62,7 +62,6 @@ type Function struct {
 	claims     plan.Claims
 	unhurried  bool // as in plan.Order
 	succession plan.Succession
-	inTheWay   bool          // see SetInTheWay
 	routes     *route.Table  // nil at first
 	reachedAt  time.Duration // when reachesInstances last held
 

@@ -11,6 +11,7 @@ text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
   const [cents, other, lingers] = answer.split(' ');
   if (lingers) process.on('SIGTERM', () => {});
   if (other) await text(other);
+  if (process.env.OPENS) await new Promise((open) => require('net').connect(new URL(process.env.POOL).port, '127.0.0.1', open).on('error', () => {}));
   const shop = require('http').createServer((request, response) => {
     if (request.url === '/after-clone') setTimeout(() => response.end(), Number(process.env.HOOK_MS));
     else if (request.url === '/connect') require('net').connect(new URL(process.env.POOL).port, '127.0.0.1', () => response.end()).on('error', () => {});
