@@ -743,3 +743,7 @@ Models found these at a219218a, each testing one part from outside.
 - [J1727](bug-j1727-new-secret-waits-after-optional-data-grows.md): replicas get no new secret once optional data that they read under TLS has grown
 - [J1728](bug-j1728-failed-heartbeat-stops-all-clones.md): a server that reloads nothing gets no instance while its heartbeat fails
 - [J1729](bug-j1729-background-server-taken-for-a-foreground-one.md): after a loop that reads a file, a script's background server gets two SIGTERMs, and loses its confirmed orders
+- [J1740](bug-j1740-full-pool-lets-a-drain-end-the-last-instance.md): a drain ends the last instance though its successors fail, if its pool has all of `connection_limits`
+- [J1741](bug-j1741-idle-callees-keep-free-room.md): one stream on a replaced instance keeps free room for idle callees, so another function's `scale` fails
+- [J1742](bug-j1742-lagging-callee-is-shut-off.md): a node that stops with an open stream keeps a callee that other nodes cannot reach, and its caller's buffer is lost
+- [J1743](bug-j1743-stalled-planner-cuts-streams.md): a planner's short stall during a release cuts other nodes' streams, within their grace
