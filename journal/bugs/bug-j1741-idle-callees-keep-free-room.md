@@ -14,3 +14,5 @@ room" (docs/streams.md).
 **Cause,** by reading. Since the fix of [J1502](bug-j1502-priority-ends-a-callee-first.md), `divideSparingCallees`
 (internal/plan/site/calls.go) gives each function downstream a place, with the rank of a minimum, while a caller `ends`. A retired instance
 counts as ending for all of its `stream_grace`, which may be an hour, though its SIGTERM comes only after that.
+
+No fix has been tried. J1502's stays, since it saves orders. `TestStreamOnAReplacedCallerKeepsNoRoomForAnIdleCallee` is the expected failure.

@@ -312,3 +312,25 @@ func TestLastCallFindsRoomBesideAHoldOnAllTheRest(t *testing.T) {
 		bug.Errorf("it did not arrive")
 	}
 }
+
+func TestStreamOnAReplacedCallerKeepsNoRoomForAnIdleCallee(t *testing.T) {
+	t.Parallel()
+	s, bug := newShop(t, "go", []int{2}, "--room=2"), testenv.KnownBug(t, "J1741")
+	checkout := s.function("checkout", "ledger")
+	checkout.StreamGrace, checkout.Timeout, checkout.IdleTimeout = 5*time.Minute, 5*time.Minute, 5*time.Minute
+	s.deploy(checkout)
+	s.place("checkout", "s0-n0")
+	response, err := client.Get(s.Nodes[0].GatewayURL() + "/function/checkout/?flush=1&last=" + s.newStop("never").url)
+	must(t, err)
+	defer response.Body.Close()
+	checkout.Env["RELEASE"] = "2"
+	for _, fn := range []manifest.Function{checkout, s.function("filler"), s.function("ledger")} { // last, or the checkout's trial would start it
+		s.deploy(fn)
+	}
+	result, err := s.Client().Scale(t.Context(), trial.Hold("filler", 2))
+	if must(t, err); result.Ready == 0 {
+		t.Fatal(result)
+	} else if result.Ready < 2 {
+		bug.Errorf("with two places free: %v", result)
+	}
+}
