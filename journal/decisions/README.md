@@ -138,6 +138,7 @@ Read these first, in this order.
 - [hooks-and-workers](hooks-and-workers.md): a hook reaches every process that answers requests
 - [examples-in-the-program](examples-in-the-program.md): the commands work away from the repository
 - [pools](pools.md): database connections belong to the node
+- [sessions-behind-a-pooler](sessions-behind-a-pooler.md): a loan keeps its session, and undoes only its own changes
 - [repeating-ids](repeating-ids.md): telling a cloned generator from values that are rightly equal
 - [bounds](bounds.md): what one function could take from its node, and what stops it now
 - [sessions](sessions.md): pgx runs in the guest, on clean sessions that the node lends
