@@ -37,7 +37,7 @@ func startCache(t *testing.T, cluster local.Config, names ...string) *cache {
 		functions = append(functions, trial.Function{Name: name, Quota: 12, HeapMB: 96, Adjust: func(fn *manifest.Function) { fn.Timeout = 40 * time.Second }})
 	}
 	c := &cache{Trial: start(t, cluster, functions...), t: t, publisher: "s0-n0"}
-	var stores []string
+	stores := []string{c.publisher} // it stores the next release, even if the client has passed it over for this one
 	for _, name := range names {
 		fn := c.Deploy(name, c.publisher)
 		stores = append(stores, fn.StoredOn...)
