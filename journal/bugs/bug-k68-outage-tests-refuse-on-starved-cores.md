@@ -20,3 +20,7 @@ under every overload, and was not tried. Both tests are unchanged. The six other
 
 `TestRollingRestartLosesNoRequest` lost 161 of 1,045 orders once, at a quota of 1 and a load of 200 on 32 cores. The successor was ready
 1.3 s after the old instance had gone, and the refusals that were printed came 3 s later. That was not traced further.
+
+At about the same load, both forms of `TestPromisesHoldWhenClocksJump` had 8 and 2 buyers refused. On four cores, it then passed eight
+runs of eight, as it did at 675cce2a. `TestThreeTimesTheLoadThatTheQuotaCanServe` and `TestSiteThatIsCutFromAHolderFetchesFromAnother`
+failed in that crowded run too. `TestShortSoakWithFencingAndStandby` failed once on three busy cores, with no log kept, and then passed 13 times.

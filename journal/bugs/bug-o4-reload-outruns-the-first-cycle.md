@@ -10,7 +10,7 @@ expects. A clone's first cycle expects almost none, so one assist bought more th
 ended the cycle, and the snapshot's dead list is freed only by a later one.
 
 **Fix.** Once a cycle has passed its goal, and half of the room that was left, bought allocation no longer counts (`noteLag`). So each
-allocation marks until the cycle ends. Under six limits from 68 to 96 MB, 0 of 150 clones crashed or asked to be replaced, against 59
+allocation marks until the cycle ends. Under six limits from 68 to 96 MB, 0 of 150 clones crashed or asked to be replaced, against 61
 that crashed before.
 
 **Test.** `TestCloneReloadsAListThatTakesMostOfItsMemory`, which fails without the fix.
