@@ -10,3 +10,6 @@
 has been sent is still repeated until its outcome is certain, so the quota holds.
 
 **Tests.** `TestRaisedQuotaTakesBackTheRightsThatWaitForStreams`.
+
+Since R17's fix, `set --quota 2` waits out `stream_grace`, so the first steps no longer end in time. With that command interrupted after
+35 s, the rest of them give the right result.
