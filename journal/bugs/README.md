@@ -388,7 +388,7 @@ Those that are still open are the [known issues](../../README.md#known-issues). 
 - [The overdraft](bug-waiting-requests-took-the-overdraft.md): stalled clients took what was kept for buyers
 - [Copies of 0.1](copies-of-0.1-did-not-count.md): they stopped counting once they were encrypted
 - [A release at a full quota](release-at-a-full-quota.md): it ended every replica at once
-- [A drain without root](drain-without-root.md): the kernel may refuse the filter that stops new connections
+- [A drain without root](bug-k23-drain-without-root.md): the kernel may refuse the filter that stops new connections
 
 ## Found in 0.3
 
@@ -475,6 +475,7 @@ Models found these at a219218a, each testing one part from outside.
 - [R12](bug-r12-a-quiet-gateways-old-certificate.md): a quiet gateway served its old certificate once more
 - [K17](bug-k17-a-silent-link-looks-like-a-lost-node.md): requests get `node_lost` between healthy nodes while copies fill a link
 - [K19](bug-k19-node-lost-comes-late.md): on busy cores, `node_lost` comes after its bound
+- [K23](bug-k23-drain-without-root.md): a drain without root reset new connections
 - [K30](bug-k30-an-unused-connection-closed-silently.md): a request got an EOF from a healthy gateway
 - [K32](bug-k32-a-flood-from-many-addresses.md): a flood costs buyers some of their requests
 - [K33](bug-k33-buyers-refused-during-a-search.md): buyers got 429 while stalled clients were about to be shed

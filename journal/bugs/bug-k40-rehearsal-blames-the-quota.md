@@ -14,3 +14,5 @@ instances answer more.
 **Tests.** `TestAHostThatTurnsSlowIsNotTakenForTheQuota` and `TestAdviceForACalleeCountsTheRequestsThatItsCallerRefused`, on made-up readings.
 
 **Cost.** The advice is too high for a callee that has much other traffic.
+
+Open in one part, which was not attempted: a server's call to a function by `https` or a port fails with nothing in its log.

@@ -23,3 +23,5 @@ fields that are named as credentials, are secrets by themselves. A URL's host an
 
 **Cost.** An index of five times a secret's size in each instance that prints. Harmless text that a secret also has is blotted out. Shorter
 parts are shown: every log has some by chance, and their blots would spell the secret out.
+
+Open for parts in hex or base64, which have no test.

@@ -8,7 +8,7 @@ in it, so the unit was installed and not started. The commit was bc01e3d4, and t
 | `apt-get install` of the package | It made the user, and brought CRIU and a compiler. |
 | `new`, `deploy` and `rehearse` in Go, Node.js, Python and Java, as root and with no checkout | All ran. |
 | `make demo`, by an ordinary user with empty caches | It took 6.8 minutes. Cold starts lost 21.8%, and clones 0.03%. |
-| `make test`, by that user | It took 8.6 minutes, and one test failed, which found [J980](../bugs/drain-without-root.md). |
+| `make test`, by that user | It took 8.6 minutes, and one test failed, which found [J980](../bugs/bug-k23-drain-without-root.md). |
 | `make dist`, by that user | It worked. |
 
 `test/upgrade` builds earlier releases from the history, so that no fixture can drift from what they really store. The price is
