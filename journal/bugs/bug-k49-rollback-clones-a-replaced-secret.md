@@ -24,4 +24,12 @@ fields that are named as credentials, are secrets by themselves. A URL's host an
 **Cost.** An index of five times a secret's size in each instance that prints. Harmless text that a secret also has is blotted out. Shorter
 parts are shown: every log has some by chance, and their blots would spell the secret out.
 
-Open for parts in hex or base64, which have no test.
+## A part in hex or base64 was logged
+
+**Cause.** Those spellings were made only of whole lines.
+
+**Fix.** The text is decoded at each place, as hex, decimal and base64 at its three offsets, and looked up in the same index.
+
+**Test.** `TestEveryLongPartOfASecretIsHiddenInHexAndBase64`.
+
+**Cost.** A line of 130 bytes took 32 µs to search, and 22 µs before, in one run of each. It takes no more memory.

@@ -1,6 +1,11 @@
 package output
 
-import "testing"
+import (
+	"encoding/base64"
+	"fmt"
+	"net/url"
+	"testing"
+)
 
 func TestEveryLongPartOfASecretIsHidden(t *testing.T) {
 	for _, secret := range []string{"sk_live_51Hq7Zr9TxWb3Kd8NvYc", "correct-horse-battery", "7abcdefghijklmnopq8"} {
@@ -43,5 +48,35 @@ func TestKeyIsHiddenWhereverItStandsInItsSecret(t *testing.T) {
 		if got := r.Redact("client_x509_cert_url " + key); got != "client_x509_cert_url [secret]" {
 			t.Errorf("the key of %s was logged as %s", secret, got)
 		}
+	}
+}
+
+func TestEveryLongPartOfASecretIsHiddenInHexAndBase64(t *testing.T) {
+	const secret = "sk_live_51Hq7Z???>>>r9TxWb3Kd8NvYc"
+	var r Redactor
+	r.Hide([]byte(secret))
+	for from := range len(secret) {
+		for to := from + longPart; to <= len(secret); to++ {
+			part := []byte(secret[from:to])
+			for _, format := range []string{"[%x]", "[%X]", "[% x]", "%d"} {
+				if got := r.Redact(fmt.Sprintf(format, part)); got != "[[secret]]" {
+					t.Fatalf("%s as %s was logged as %s", part, format, got)
+				}
+			}
+			for _, before := range []string{"", "!", "!!"} {
+				plain := append([]byte(before), part...)
+				standard := base64.RawStdEncoding.EncodeToString(plain)
+				for _, printed := range []string{standard, url.QueryEscape(standard), base64.RawURLEncoding.EncodeToString(plain)} {
+					// A character at either end may have bits that are not the secret's.
+					if got := r.Redact(printed); len(got) > len(before)+len(hiddenMark)+2 {
+						t.Fatalf("%s as %s was logged as %s", part, printed, got)
+					}
+				}
+			}
+		}
+	}
+	const harmless = "trace 4bf92f3577b34da6a3ce929d0e0e4736 sent c2VhdCAxMiBpbiByb3cgNw== to 10 20 30 40 50 60 70 80"
+	if got := r.Redact(harmless); got != harmless {
+		t.Errorf("logged %s", got)
 	}
 }

@@ -126,7 +126,7 @@ func (r *Redactor) redact(text string, cut bool) string {
 func (r *Redactor) secretAt(text string, cut bool) (length int) {
 	var buffer [minHiddenBytes + utf8.UTFMax]byte
 	r.eachCandidate(buffer[:0], text, cut, func(secret string) { length = max(length, spelt(secret, text, cut)) })
-	return length
+	return max(length, r.parts.encodedAt(text))
 }
 
 // eachCandidate visits the secrets that may begin with start, and go on as rest does.
