@@ -324,11 +324,59 @@ func TestRoleThatMayNotReadStoredFunctionsWorksBehindAPooler(t *testing.T) {
 	}
 }
 
+const obeying = `SET LOCAL search_path = public;
+	CREATE FUNCTION obey(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END';
+	CREATE FUNCTION reckon(sum text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT ' || sum; END$$;
+	CREATE TABLE steps AS SELECT 'SET app.buyer = ann' AS command, $$set_config('app.buyer', 'ann', false)$$ AS sum;
+	CREATE FUNCTION enter() RETURNS void LANGUAGE sql AS 'SELECT public.obey(command) FROM public.steps';`
+
 func TestMadeUpSettingThatNoTextShowsIsCleanedBehindAPooler(t *testing.T) {
-	n, bug := behindPgBouncer(t, "transaction", ""), testenv.KnownBug(t, "J1574")
-	n.asOther("CREATE FUNCTION public.obey(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'")
+	const trigger = `CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.enter(); RETURN NULL; END';
+		CREATE TABLE sales (); CREATE TRIGGER noted AFTER INSERT ON sales EXECUTE FUNCTION note()`
+	for name, c := range map[string]struct {
+		schema, statement string
+		arguments         []any
+	}{
+		"argument":   {"", "SELECT public.obey($1)", []any{"SET app.buyer = ann"}},
+		"expression": {"", "SELECT public.reckon($1)", []any{"set_config('app.venue', 'club', false)"}},
+		"caller":     {"", "SELECT public.enter()", nil},
+		"block":      {"", "DO $$BEGIN EXECUTE (SELECT command FROM public.steps); END$$", nil},
+		"trigger":    {trigger, "INSERT INTO public.sales DEFAULT VALUES", nil},
+	} {
+		for _, mode := range []string{"session", "transaction"} {
+			t.Run(name+"/"+mode, func(t *testing.T) {
+				n := behindPgBouncer(t, mode, "")
+				n.migrate(obeying + c.schema)
+				l := n.start("r", false)
+				for loan := range 2 {
+					run(t, l, c.statement, c.arguments...)
+					if got := ask(t, l, sessionState); got != poolersState {
+						t.Errorf("after loan %d the next has %q", loan, got)
+					}
+				}
+			})
+		}
+	}
+}
+
+// migrate hangs up inside a transaction, so that the pooler replaces the session. In session mode it would lose its settings.
+func (n *node) migrate(text string) { n.asOther("BEGIN;" + text + "; COMMIT; BEGIN") }
+
+func TestFunctionThatRunsItsArgumentCostsOtherStatementsNoSessionBehindAPooler(t *testing.T) {
+	n := behindPgBouncer(t, "session", "")
+	n.migrate(obeying)
 	l := n.start("r", false)
-	run(t, l, "SELECT public.obey($1)", "SET app.buyer = ann")
+	const process = "SELECT pg_backend_pid() FROM public.reckon('1 + 1')"
+	if before, after := ask(t, l, process), ask(t, l, process); before != after {
+		t.Errorf("the session went from %s to %s", before, after)
+	}
+}
+
+func TestMadeUpSettingFromARowsExpressionIsCleanedBehindAPooler(t *testing.T) {
+	n, bug := behindPgBouncer(t, "transaction", ""), testenv.KnownBug(t, "J1574")
+	n.migrate(obeying)
+	l := n.start("r", false)
+	run(t, l, "SELECT public.reckon(sum) FROM public.steps")
 	if got := ask(t, l, sessionState); got != poolersState {
 		bug.Errorf("the next loan has %q", got)
 	}

@@ -169,6 +169,7 @@ func (e *escort) read(kind byte) {
 			}
 		}
 	case 'B':
+		e.traces.readArguments(e.session, e.message)
 		if command := e.prepared[string(field(e.message, 1))]; command != sqltext.Other {
 			e.turn = append(slices.DeleteFunc(e.turn, func(c sqltext.Command) bool { return c == command }), command)
 		}

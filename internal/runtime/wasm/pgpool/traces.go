@@ -1,6 +1,7 @@
 package pgpool
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -48,6 +49,8 @@ type pooler struct {
 	stamp               string // an expression that changes with the stored functions
 	functions, settings string // its value, and that of settingsStamp, when the session was opened
 	unnamed             bool   // one of them computes a setting's name, or they cannot be read
+	// opaque has the names of those that run data as a statement, and of their callers.
+	opaque map[string]bool
 }
 
 const (
@@ -62,30 +65,8 @@ const (
 
 var errNoTransactions = errors.New("the pooler allows no transactions")
 
-// readFunctions is needed since any statement may run them.
-func (p *pooler) readFunctions(ctx context.Context, conn *pgconn.PgConn) error {
-	const bodies = `SELECT ` + functionsStamp + `;
-		SELECT left(CASE prosrc WHEN '' THEN pg_get_functiondef(oid) ELSE prosrc END, 250000) ` + storedFunctions // within maxMessageBytes
-	results, err := conn.Exec(ctx, bodies).ReadAll()
-	if err != nil {
-		return err
-	}
-	if len(results) == 0 || len(results[0].Rows) != 1 {
-		return errStrangeAnswer
-	}
-	p.stamp, p.functions = functionsStamp, string(slices.Concat(results[0].Rows[0]...))
-	for _, result := range results[1:] {
-		for _, body := range slices.Concat(result.Rows...) {
-			traces := sqltext.TracesOf(string(body))
-			p.habits.learn(traces)
-			p.unnamed = p.unnamed || traces.Unnamed
-		}
-	}
-	return nil
-}
-
 func (p *pooler) meet(ctx context.Context, conn *pgconn.PgConn) error {
-	facts, err := lastRow(ctx, conn, "SELECT has_table_privilege('pg_proc', 'SELECT'), "+settingsStamp, 2)
+	facts, err := lastRow(ctx, conn, "SELECT has_table_privilege('pg_proc', 'SELECT') AND has_table_privilege('pg_depend', 'SELECT'), "+settingsStamp, 2)
 	if err != nil {
 		return err
 	}
@@ -172,8 +153,16 @@ func (t *loanTraces) read(s *session, text string, whole bool) {
 		s.pooler.habits.learn(found)
 	}
 	isNew := func(name string) bool { return !slices.Contains(t.names, name) }
-	t.any = t.any || found.Any || !whole
-	t.unknown = t.unknown || found.Unnamed || !whole || slices.ContainsFunc(found.Names, isNew)
+	unseen := !whole || s.pooler.hidesTraces(text)
+	t.any = t.any || found.Any || unseen
+	t.unknown = t.unknown || found.Unnamed || unseen || slices.ContainsFunc(found.Names, isNew)
+}
+
+// readArguments takes a Bind, since a function may make one of them a part of its statement.
+func (t *loanTraces) readArguments(s *session, message []byte) {
+	if s.pooler != nil && !s.pooler.noTransactions && bytes.Contains(bytes.ToLower(message), []byte("set_config")) {
+		t.any, t.unknown = true, true
+	}
 }
 
 var errSpent = errors.New("the session cannot be made as it was")
