@@ -1,0 +1,10 @@
+# J1824: on a connection with a named statement, other statements keep their old descriptions, and 19.99 is stored as 19
+
+Open. Found by a model testing PostgreSQL from outside. It is left of [J1571](bug-j1571-description-outlasts-search-path.md). A pool's `AfterConnect` prepares
+one unrelated statement by name. A transaction inserts a sale, runs `SET LOCAL search_path`, and inserts 19.99 with the same text into another schema's
+`numeric` column. It commits, and 19 is stored. Without the named statement, 19.99 is.
+
+**Promise.** databases.md: the database describes and plans each statement afresh, unless the same transaction has just run that statement.
+
+**Cause.** `forgetDescriptions` spares a connection that has a named statement, since pgx would forget that too. All its other descriptions then
+last for the whole loan. With such an `AfterConnect`, that is every loan.

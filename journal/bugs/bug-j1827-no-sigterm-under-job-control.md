@@ -1,0 +1,8 @@
+# J1827: after `set -m`, a script's trap keeps SIGTERM from its foreground server, which loses its confirmed orders
+
+Open. Found by a model testing start scripts from outside. The command is `bash start.sh`. The script has `trap 'echo stopping' TERM`, `set -m`, and
+`node server.js` in the foreground. The server saves its orders on SIGTERM. After `forktree delete`, 20 of 20 are lost. Without `set -m`, all are saved.
+
+**Promise.** A server gets SIGTERM after its last request. servers.md: a shell's foreground command gets one with the shell.
+
+**Cause.** `isInForeground` takes a process group of its own for a sign of the background. Under job control, every command has one.
