@@ -15,4 +15,10 @@ instances answer more.
 
 **Cost.** The advice is too high for a callee that has much other traffic.
 
-Open in one part, which was not attempted: a server's call to a function by `https` or a port fails with nothing in its log.
+## A server's call to a function by `https` or a port failed with nothing in its log
+
+**Cause.** The name resolves, and the kernel refuses every port but 80. The node watched only that one.
+
+**Fix.** It sees the first packet to any port of a callee's address, and says once for each how to call the function. That takes no more descriptors.
+
+**Test.** `TestCallToAFunctionByAnotherPortIsExplained`.

@@ -98,3 +98,14 @@ func TestHostIsReachedWhileOneOfItsAddressesIsSilent(t *testing.T) {
 	}
 	expect(t, s.replica(s.whole()), fmt.Sprintf(`for _ in range(2): socket.create_connection(("db.test", %d), timeout=4.9)`, port), "")
 }
+
+func TestCallToAFunctionByAnotherPortIsExplained(t *testing.T) {
+	t.Parallel()
+	v := newVault(nil)
+	s := must(v.warm(t, "pass", func(fn *manifest.Function) { fn.Calls = []string{"stock", "pricing"} }))
+	in := s.clone(s.whole())
+	for _, port := range []int{443, 8080} {
+		expect(t, in, fmt.Sprintf(`socket.create_connection(("pricing.forktree.internal", %d))`, port), refused(syscall.ECONNREFUSED))
+		v.awaitLine(t, fmt.Sprintf("pricing.forktree.internal:%d was refused: call it at http://pricing.forktree.internal/", port))
+	}
+}

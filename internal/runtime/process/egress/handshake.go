@@ -37,7 +37,12 @@ const (
 var keep, drop = bpf.RetConstant{Val: 1 << 30}, bpf.RetConstant{}
 
 // openGate must run in the function's network. The gate is for connections to at, which may be steered to it.
-func openGate(at, listenAt netip.AddrPort) (*gate, error) {
+// With allPorts it also sees those to the address's other ports, which the kernel refuses.
+func openGate(at, listenAt netip.AddrPort, allPorts bool) (*gate, error) {
+	otherPort := bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: uint32(at.Port()), SkipTrue: 3}
+	if allPorts {
+		otherPort.SkipTrue = 0
+	}
 	filtered := net.ListenConfig{KeepAlive: -1, Control: withFilter([]bpf.Instruction{
 		bpf.LoadAbsolute{Off: tcpFlags, Size: 1},
 		bpf.JumpIf{Cond: bpf.JumpBitsNotSet, Val: flagSYN, SkipTrue: 2},
@@ -55,7 +60,7 @@ func openGate(at, listenAt netip.AddrPort) (*gate, error) {
 		bpf.LoadIndirect{Off: tcpFlags, Size: 1},
 		bpf.JumpIf{Cond: bpf.JumpBitsNotSet, Val: flagSYN, SkipTrue: 5},
 		bpf.LoadIndirect{Off: tcpDestination, Size: 2},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: uint32(at.Port()), SkipTrue: 3},
+		otherPort,
 		bpf.LoadExtension{Num: bpf.ExtMark},
 		bpf.JumpIf{Cond: bpf.JumpEqual, Val: admitted, SkipTrue: 1},
 		keep, drop,
@@ -93,6 +98,8 @@ type syn struct{ ip, tcp []byte }
 func (s syn) from() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(s.ip[ipSource:])), binary.BigEndian.Uint16(s.tcp))
 }
+
+func (s syn) port() uint16 { return binary.BigEndian.Uint16(s.tcp[tcpDestination:]) }
 
 // next waits for a server to begin a connection, or to try again, and gives its SYN
 // to handle. That stays unread meanwhile, so that waiting never misses it.

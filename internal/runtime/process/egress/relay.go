@@ -177,6 +177,10 @@ func (s *Session) dialAll(g *gate, route Route) {
 	dials, open := 0, 0 // guarded by s.mu
 	callee, isCall := manifest.Callee(route.Host)
 	dial := func(first syn) {
+		if first.port() != route.Inside.Port() {
+			s.sayOnce(fmt.Sprintf("a connection to %s:%d was refused: call it at http://%[1]s/, without https or a port", route.Host, first.port()))
+			return
+		}
 		key, requests := ends{first.from(), route.Inside}, s.config.Requests()
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/outbound"
 )
 
@@ -80,7 +81,7 @@ func (s *Session) listen(routes []Route) error {
 		if slices.Contains(s.Routes(), route) {
 			continue
 		}
-		g, err := s.openRoute(route.Inside)
+		g, err := s.openRoute(route)
 		if err != nil {
 			return fmt.Errorf("opening the way to %s: %w", route.Host, err)
 		}
@@ -96,9 +97,10 @@ func (s *Session) listen(routes []Route) error {
 }
 
 // openRoute needs what listen does, and is never called twice at once.
-func (s *Session) openRoute(at netip.AddrPort) (*gate, error) {
+func (s *Session) openRoute(route Route) (*gate, error) {
+	at := route.Inside
 	if !isSteered(at.Addr()) {
-		return openGate(at, at)
+		return openGate(at, at, false)
 	}
 	if s.steering == nil {
 		steering, err := newSteering(Routes(s.config.Allowed))
@@ -108,7 +110,8 @@ func (s *Session) openRoute(at netip.AddrPort) (*gate, error) {
 		s.steering = steering
 		s.afterDrain(steering.close)
 	}
-	g, err := openGate(at, asideAddress(len(s.Routes())))
+	_, isCall := manifest.Callee(route.Host)
+	g, err := openGate(at, asideAddress(len(s.Routes())), isCall && len(portsOf(s.config.Allowed, route.Host)) == 1)
 	if err != nil {
 		return nil, err
 	}
