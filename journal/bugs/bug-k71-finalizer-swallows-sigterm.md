@@ -19,6 +19,15 @@ twice, cannot tell which process printed, and misses a server that redirects its
 
 **Cost.** Each Python process of a replica reads one more small file at its start.
 
-**What is left.** Only the first fix protects a process without the agent: Python before 3.8, `python -I`, `-E` or `-S`, a program that sets
-its own hook, a replica with any other command, such as a script, and clones of a snapshot from before this change.
-`TestSIGTERMWithinAFinalizerEndsAPythonServerThatTakesNoAgent` is the expected failure.
+## Scripts, and `python -I`
+
+A variable cannot reach those. But a server imports the module `signal` to set its handler. So each replica sees a copy of that module which ends in the
+agent, mounted over every Python's in `/usr`, `/usr/local` and `/opt`. A virtual environment uses the same file.
+
+**Tests.** `TestSIGTERMWithinAFinalizerEndsAPythonServerThatTakesNoAgent`, whose four cases failed before, and
+`TestSIGTERMWithinAFinalizerEndsAPythonServerInAnImage`.
+
+**Cost.** A replica's start lists those folders, and Python compiles that one module afresh. A replica cannot replace the file.
+
+Open for a program that sets its own hook, for Python before 3.8, which has none, and for a Python elsewhere that a replica's script starts.
+`TestSIGTERMWithinAFinalizerEndsAPythonServerWithItsOwnHook` is the expected failure. Nothing was built for those.

@@ -263,7 +263,7 @@ func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files
 	order.Mark = files.Mark != nil
 	order.ReadOnly, order.Writable = t.container.volumeMounts(in.fn)
 	hosts := fmt.Sprintf("%v %s\n%s", address, hostname, egress.HostsFile(egress.Routes(in.fn.ReachableHosts())))
-	order.Replica = &warden.Identity{Hostname: hostname, Hosts: hosts}
+	order.Replica = &warden.Identity{Hostname: hostname, Hosts: hosts, PythonSignal: reseed.PythonSignal()}
 	l, err := in.launch(ctx, order)
 	if err != nil {
 		return l, err

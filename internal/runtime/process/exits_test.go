@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
@@ -97,17 +99,54 @@ func TestReplicaSeesThePYTHONPATHThatItWasGiven(t *testing.T) {
 	}
 }
 
-func TestSIGTERMWithinAFinalizerEndsAPythonServerThatTakesNoAgent(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "K71")
+// stopInFinalizer returns why a replica had to be killed, if it had.
+func stopInFinalizer(t *testing.T, setUp string, command ...string) string {
 	_, host, port := upstream(t)
-	fn, artifact := unrulyFolder(t, fmt.Sprintf(inFinalizer, "Cart()", port, "stop = lambda *_: sys.exit()"))
-	fn.Command, fn.AllowHosts, fn.Grace = []string{"/usr/bin/python3", "-I", "server.py"}, []string{host}, 5*time.Second
+	fn, artifact := unrulyFolder(t, fmt.Sprintf(inFinalizer, "Cart()", port, "stop = lambda *_: sys.exit()\n"+setUp))
+	fn.Command, fn.AllowHosts, fn.Grace = command, []string{host}, 5*time.Second
 	s := packaged(t, fn, artifact)
 	in := s.replica(s.whole())
 	expect(t, in, "sold.append(1); finalizing.wait()", "")
 	in.Stop()
+	<-in.Gone()
+	return in.CutOff()
+}
+
+func TestSIGTERMWithinAFinalizerEndsAPythonServerThatTakesNoAgent(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string][]string{
+		"isolated":    {"/usr/bin/python3", "-I", "server.py"},
+		"no site":     {"/usr/bin/python3", "-S", "server.py"},
+		"script":      {"sh", "-c", "PYTHONPATH=lib exec /usr/bin/python3 server.py"},
+		"environment": {"sh", "-c", "/usr/bin/python3 -m venv --without-pip /tmp/env && exec /tmp/env/bin/python server.py"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if why := stopInFinalizer(t, "", command...); why != "" {
+				t.Error(why)
+			}
+		})
+	}
+}
+
+func TestSIGTERMWithinAFinalizerEndsAPythonServerInAnImage(t *testing.T) {
+	t.Parallel()
+	_, host, port := upstream(t)
+	fn, bundle := unrulyImage(t, v1.Config{User: "app"}, fmt.Sprintf(inFinalizer, "Cart()", port, "stop = lambda *_: sys.exit()"))
+	fn.Command, fn.AllowHosts, fn.Grace = []string{"python3", "-I", "server.py"}, []string{host}, 20*time.Second
+	s := packaged(t, fn, bundle)
+	in := s.replica(s.whole())
+	expect(t, in, "sold.append(1); finalizing.wait()", "")
+	in.Stop()
 	if <-in.Gone(); in.CutOff() != "" {
-		bug.Errorf("%s", in.CutOff())
+		t.Error(in.CutOff())
+	}
+}
+
+func TestSIGTERMWithinAFinalizerEndsAPythonServerWithItsOwnHook(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "K71")
+	if why := stopInFinalizer(t, "sys.unraisablehook = print", "/usr/bin/python3", "server.py"); why != "" {
+		bug.Errorf("%s", why)
 	}
 }

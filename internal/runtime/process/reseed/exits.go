@@ -1,6 +1,9 @@
 package reseed
 
 import (
+	_ "embed"
+	"errors"
+	"fmt"
 	"os"
 	"regexp"
 )
@@ -20,5 +23,12 @@ func InstallExits(root *os.Root) error {
 	if err != nil {
 		return err
 	}
-	return writeForAll(root, PythonExits[1:]+"/sitecustomize.py", content)
+	return errors.Join(writeForAll(root, PythonExits[1:]+"/sitecustomize.py", content), writeForAll(root, PythonExits[1:]+"/forktree_exits.py", exitsAgent))
 }
+
+//go:embed agents/python/forktree_exits.py
+var exitsAgent []byte
+
+// PythonSignal returns that agent as an ending for the module signal, which a server imports to set its handler.
+// So it needs no variable, and reaches a Python that a script starts or that ignores its environment.
+func PythonSignal() string { return fmt.Sprintf("\nexec(%+q, {})\n", exitsAgent) }

@@ -22,6 +22,8 @@ const ReplicaWarmup = "/dev/forktree/warmup"
 type Identity struct {
 	Hostname string
 	Hosts    string // its /etc/hosts
+	// PythonSignal is code that each Python runs as it imports the module signal.
+	PythonSignal string
 }
 
 // Files returns contents by their paths from the server's root, which must have a file at each.
@@ -49,6 +51,9 @@ func assumeIdentity(order Order) error {
 		if err != nil {
 			return fmt.Errorf("giving the server its own /%s: %w", name, err)
 		}
+	}
+	if err := extendSignalModules(root, order.Replica.PythonSignal); err != nil {
+		return err
 	}
 	return errors.Join(unix.Sethostname([]byte(order.Replica.Hostname)), os.WriteFile(ReplicaWarmup, nil, 0o644))
 }
