@@ -1,0 +1,10 @@
+# J1830: behind PgBouncer in transaction mode, another client's `LISTEN` sends a function's confirmed writes to the wrong schema
+
+Open. Found by a model testing PostgreSQL behind a pooler from outside. It comes from the fix of [J1705](bug-j1705-listen-in-a-function-hears-nothing.md). Some requests take a
+`Conn`, run `SET search_path = tenant`, and insert an order. Others insert with no setting. The function never listens. `psql` sends `LISTEN jobs` through
+the same pooler eight times, as a job queue's library may, though it is of no use in that mode. 161 of 1,863 orders are then in the wrong schema. If `psql` sends `SELECT 1`, none is.
+
+**Promise.** A `Conn` keeps one of the pooler's sessions until the node has undone its changes. A session is cleaned before it is lent again.
+
+**Cause.** The hold asks `pg_listening_channels()`, and takes any row for the guest's own `LISTEN`. `escort.mustLetGo` then ends the hold. The `Conn` goes on in
+other sessions, and its setting stays in the first, where later baselines count it as the pooler's own.
