@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"cmp"
 	"io"
-	"maps"
 	"net/http/httputil"
 	"slices"
 	"strings"
@@ -28,8 +28,9 @@ const (
 // largeBuffers spares the heap the requests that an overloaded node refuses.
 var largeBuffers sync.Pool // of *[]byte
 
-// readBody appends the body, of at most limit bytes, to x.encoded.
+// readBody appends the body, of at most limit bytes, to x.encoded, and sets x.trailer.
 func (x *Exchange) readBody(limit int) *problem {
+	x.trailer = nil
 	if !x.bodyUnread {
 		return nil
 	}
@@ -60,8 +61,8 @@ func (x *Exchange) readBody(limit int) *problem {
 			err = nil // TLS may give its end with the last bytes
 		}
 	}
-	if err == io.EOF && x.length == exchange.UnknownLength {
-		_, err = x.readTrailer()
+	if err == nil || err == io.EOF && x.length == exchange.UnknownLength {
+		x.trailer, err = x.readTrailer()
 	} else if err == io.EOF {
 		err = io.ErrUnexpectedEOF
 	}
@@ -82,7 +83,7 @@ func (x *Exchange) inviteBody() {
 
 func (x *Exchange) announcesTrailer() bool {
 	if x.h2 != nil {
-		return len(x.h2.r.Trailer) > 0
+		return len(x.h2.announced) > 0
 	}
 	return len(x.request.Header.PeekTrailerKeys()) > 0
 }
@@ -93,14 +94,16 @@ func (x *Exchange) trailerNames(from sender) (names []string) {
 		return nil
 	}
 	if x.h2 != nil {
-		names = slices.Sorted(maps.Keys(x.h2.r.Trailer))
+		names = slices.Clone(x.h2.announced)
 	} else {
 		for _, name := range x.request.Header.PeekTrailerKeys() {
 			names = append(names, string(name))
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !mayTrail(abi.Field{Name: name}) || !from.maySend([]byte(name)) })
+	return slices.DeleteFunc(names, func(name string) bool { return from.mayNotTrail(abi.Field{Name: name}) })
 }
+
+func (s sender) mayNotTrail(f abi.Field) bool { return !mayTrail(f) || !s.maySend([]byte(f.Name)) }
 
 // grow makes x.encoded hold at least that many bytes, if the budget allows. It will need no more than most.
 func (x *Exchange) grow(least, most int) bool {
@@ -135,10 +138,16 @@ func (x *Exchange) dropEncoded() {
 	}
 }
 
-// readTrailer returns the fields that follow a body of no stated length.
+// readTrailer returns the fields that follow a body. In HTTP/2 it waits for the request's end, which a stated length does not mark.
 func (x *Exchange) readTrailer() (fields []abi.Field, err error) {
 	if x.h2 != nil {
+		if _, err := x.in.Peek(1); err != io.EOF {
+			return nil, cmp.Or(err, errDoubtful)
+		}
 		return x.h2.trailer(), nil
+	}
+	if !x.chunked() {
+		return nil, nil
 	}
 	for size := 0; size < maxTrailerBytes; {
 		line, err := x.in.ReadSlice('\n')

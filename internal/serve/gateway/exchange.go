@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/exchange"
 	"github.com/forktree/forktree/internal/sys/rawio"
@@ -67,9 +68,10 @@ type Exchange struct {
 	ownTraceparent bool        // see setTraceparent
 	call           *calls.Call // nil for a client's request
 
-	upload *upload     // nil unless the request goes on beyond encoded
-	stream *openStream // nil unless the exchange counts in room, and not in the budget
-	room   *streamRoom
+	trailer []abi.Field // of a body that was read whole
+	upload  *upload     // nil unless the request goes on beyond encoded
+	stream  *openStream // nil unless the exchange counts in room, and not in the budget
+	room    *streamRoom
 
 	// Scratch space: the request and the response in package abi's format, and
 	// the response in HTTP's.
@@ -115,7 +117,7 @@ func (x *Exchange) refusal() *problem {
 
 // trim lets go of what one large request or answer has made grow.
 func (x *Exchange) trim() {
-	x.uri, x.host = "", ""
+	x.uri, x.host, x.trailer = "", "", nil
 	if cap(x.encoded) > keptBuffer {
 		x.dropEncoded()
 	}

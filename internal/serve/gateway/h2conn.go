@@ -22,7 +22,7 @@ const (
 	h2Preface = "PRI * HTTP/2.0\r\n"
 
 	// h2Bytes is charged for a connection's goroutines, buffers and header tables.
-	h2Bytes = 40 << 10
+	h2Bytes = 48 << 10
 	// A connection carries up to h2Streams requests at once, each of which may send h2Window bytes ahead of its reader.
 	h2Streams, h2Window = 250, 256 << 10
 	h2FrameBytes        = 16 << 10
@@ -36,14 +36,15 @@ var errHTTP2 = errors.New("the client speaks HTTP/2")
 // Each request has an account of its own. The connection's can be shed only while there is none.
 type h2Conn struct {
 	net.Conn
-	client *client
-	in     *bufio.Reader
-	frames frameScanner
-	unread h2Unread
-	out    cork
-	server http.Server
-	closed context.Context
-	close  context.CancelFunc
+	client    *client
+	in        *bufio.Reader
+	frames    frameScanner
+	rewritten *h2Rewriter
+	unread    h2Unread
+	out       cork
+	server    http.Server
+	closed    context.Context
+	close     context.CancelFunc
 
 	reading       sync.Mutex // net/http's last read may outlast its Close
 	hadLongHeader bool       // one of over a frame; guarded by reading
@@ -59,6 +60,7 @@ type h2Conn struct {
 func (c *client) serveHTTP2() {
 	h := &h2Conn{Conn: c.conn, client: c, in: bufio.NewReaderSize(io.MultiReader(bytes.NewReader(c.preface), c.conn), 1<<10)}
 	h.out.to, h.frames.skip = c.conn, len(http2.ClientPreface)
+	h.rewritten = newH2Rewriter(readerFunc(h.receive))
 	h.closed, h.close = context.WithCancel(context.Background())
 	h.server = http.Server{
 		Handler: h, Protocols: new(http.Protocols), MaxHeaderBytes: h2HeaderBytes, IdleTimeout: idleTimeout,
@@ -93,14 +95,21 @@ func (h *h2Conn) linger() {
 		c.account.awaitClient(h.unread.patience())
 		_ = c.conn.CloseWrite() // the connection ends however these do
 		for frames := make([]byte, h.in.Size()); ; c.account.awaitClient(h.unread.patience()) {
-			if _, err := h.Read(frames); err != nil || h.unread.patience() == 0 {
+			if _, err := h.receive(frames); err != nil || h.unread.patience() == 0 {
 				return
 			}
 		}
 	}
 }
 
-func (h *h2Conn) Read(p []byte) (int, error) {
+func (h *h2Conn) Read(p []byte) (int, error) { return h.rewritten.Read(p) }
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(p []byte) (int, error) { return read(p) }
+
+// receive reads the client's own bytes.
+func (h *h2Conn) receive(p []byte) (int, error) {
 	h.reading.Lock()
 	defer h.reading.Unlock()
 	defer h.client.account.noteProgress() // it may be a request, whose handler has yet to start

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/testkit/testenv"
+	"golang.org/x/net/http2"
 )
 
 func TestLongHeaderInHTTP2CostsOnlyItsOwnRequest(t *testing.T) {
@@ -20,15 +20,33 @@ func TestLongHeaderInHTTP2CostsOnlyItsOwnRequest(t *testing.T) {
 	}
 }
 
-func TestBarePercentSignInHTTP2GetsAnAnswer(t *testing.T) {
-	bug := testenv.KnownBug(t, "R8")
-	f := frameTo(t, serve(t, echo), 1<<20)
-	f.ask("GET", "/100%", true)
-	switch got := f.outcome(); got {
-	case "200", "400":
-	case "reset":
-		bug.Errorf("its stream was reset")
-	default:
-		t.Errorf("got %s", got)
+func TestBarePercentSignInHTTP2ReachesTheFunction(t *testing.T) {
+	s := newShop(t, false, Options{})
+	f := frameTo(t, s.Server, 1<<20)
+	for _, path := range []string{"/100%", "/%zz?a=%", "/?/?"} {
+		f.ask("GET", "/function/f"+path, true)
+		s.next(t, path).answer()
+		if got := f.outcome(); got != "200" {
+			t.Errorf("%s got %s", path, got)
+		}
+	}
+}
+
+func TestFaultyHeaderInHTTP2CostsWhatTheProtocolSays(t *testing.T) {
+	const get, largeField, sameAgain = "\x82\x86\x84\x01\x04shop", "\x40\x01a\x7f\x81\x1e", "\xbe" // of 3,968 bytes
+	for name, c := range map[string]struct{ block, want, next string }{
+		"none":                 {get, "200", "200"},
+		"a capital in a name":  {get + "\x00\x01A\x01b", "reset", "200"},
+		"no method":            {"\x00\x01a\x01b", "reset", "200"},
+		"4 MB when unpacked":   {get + largeField + strings.Repeat("b", 3968) + strings.Repeat(sameAgain, 1000), "431", "200"},
+		"an index of no field": {get + sameAgain, "closed", "closed"},
+	} {
+		f := frameTo(t, serve(t, echo), 1<<20)
+		f.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(c.block), EndHeaders: true, EndStream: true})
+		got := f.outcome()
+		f.ask("GET", "/", true)
+		if next := f.outcome(); got != c.want || next != c.next {
+			t.Errorf("%s: got %s, and then %s", name, got, next)
+		}
 	}
 }

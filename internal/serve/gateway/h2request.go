@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -76,7 +78,8 @@ func (h *h2Conn) mayBeReady(event int16) bool {
 func (x *Exchange) takeHeader(r *http.Request) {
 	x.account.awaitClient(readTimeout)
 	x.request.Reset()
-	header, size, text := &x.request.Header, len(r.RequestURI), len(r.RequestURI)+len(r.Host)
+	target := strings.TrimPrefix(r.RequestURI, pathWrapper)
+	header, size, text := &x.request.Header, len(target), len(target)+len(r.Host)
 	header.DisableSpecialHeader()
 	header.SetMethod(r.Method)
 	for name, values := range r.Header {
@@ -89,17 +92,17 @@ func (x *Exchange) takeHeader(r *http.Request) {
 	}
 	x.parsed = max(x.parsed, size)
 	x.length = r.ContentLength
-	if len(r.Trailer) > 0 && x.length != 0 {
+	if len(x.h2.announced) > 0 && x.length != 0 {
 		x.length = exchange.UnknownLength
 	}
 	x.unreadable, x.answering, x.answered, x.last = nil, false, false, false
-	x.head, x.bodyUnread = r.Method == http.MethodHead, x.length != 0
+	x.head, x.bodyUnread = r.Method == http.MethodHead, x.h2.goesOn
 	var err error
-	x.uri, x.host, err = parseTarget(r.RequestURI, r.Host)
+	x.uri, x.host, err = parseTarget(target, r.Host)
 	switch {
 	case x.h2.ofHog:
 		x.unreadable = overShare
-	case len(r.RequestURI) > maxHeaderBytes:
+	case len(target) > maxHeaderBytes:
 		x.unreadable = targetTooLong
 	case text > maxHeaderBytes:
 		x.unreadable = tooManyHeaders
@@ -152,6 +155,8 @@ type h2Request struct {
 	w                http.ResponseWriter
 	r                *http.Request
 	reading, writing deadline
+	goesOn           bool     // after its head
+	announced        []string // the names of its trailer
 	// ofHog says that it is refused, with no body that the client could hold up. One write can open hundreds
 	// of requests, so a hog must stop short of the budget's end, and cannot be left to be shed.
 	ofHog bool
@@ -159,6 +164,8 @@ type h2Request struct {
 
 func newH2Request(h *h2Conn, w http.ResponseWriter, r *http.Request) *h2Request {
 	s := &h2Request{Conn: h, conn: h, w: w, r: r}
+	_, s.goesOn = r.Trailer[trailerWrapper]
+	s.announced = slices.DeleteFunc(slices.Sorted(maps.Keys(r.Trailer)), func(name string) bool { return name == trailerWrapper })
 	control, past := http.NewResponseController(w), time.Unix(1, 0)
 	// HTTP/2 supports both deadlines, so neither fails.
 	s.reading.interrupt = func() { _ = control.SetReadDeadline(past) }
@@ -223,10 +230,9 @@ func (s *h2Request) setTrailer(trailer []abi.Field) {
 }
 
 func (s *h2Request) trailer() (fields []abi.Field) {
-	for name, values := range s.r.Trailer {
-		for _, value := range values {
-			fields = append(fields, abi.Field{Name: name, Value: value})
-		}
+	for _, field := range s.r.Trailer[trailerWrapper] {
+		name, value, _ := strings.Cut(field, ":")
+		fields = append(fields, abi.Field{Name: http.CanonicalHeaderKey(name), Value: value})
 	}
 	return fields
 }

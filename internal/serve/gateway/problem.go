@@ -29,7 +29,7 @@ var (
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
 	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP."}
 	noRequest       = &problem{"request_timeout", http.StatusRequestTimeout, false, "The connection was unused for too long. Send the request on a new one."}
-	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request announces trailers, which a Go function cannot get. Send them as headers."}
+	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request has trailers that cannot reach the function. Send them as headers, or to a server announce them in Trailer."}
 	noWebSocket     = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "Only a server can take a WebSocket, and this is a Go function."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
 	overShare       = &problem{"overloaded", http.StatusTooManyRequests, false, "The function is overloaded, and this client has had its share. It is safe to send the request again."}

@@ -64,7 +64,7 @@ func (x *Exchange) receiveBody(spec *manifest.Function, from sender) *problem {
 		return nil
 	}
 	if !x.mayStreamBody(spec) {
-		return x.readBody(int(spec.MaxBodyBytes))
+		return x.receiveWhole(spec, from)
 	}
 	limit := spec.MaxBodyBytes
 	if !spec.LimitsBodies() {
@@ -72,7 +72,26 @@ func (x *Exchange) receiveBody(spec *manifest.Function, from sender) *problem {
 	}
 	x.inviteBody()
 	x.upload = x.newUpload(from, limit)
+	x.upload.endsAtLength = x.length != exchange.UnknownLength && !spec.SpeaksH2C()
 	return x.gather(spec)
+}
+
+// receiveWhole treats a trailer that was not announced like one that was: it follows in an upload that has ended.
+func (x *Exchange) receiveWhole(spec *manifest.Function, from sender) *problem {
+	trouble := x.readBody(int(spec.MaxBodyBytes))
+	trailer := slices.DeleteFunc(x.trailer, from.mayNotTrail)
+	if trouble != nil || len(trailer) == 0 {
+		return trouble
+	}
+	if spec.Runtime != manifest.RuntimeProcess {
+		return hasTrailers
+	}
+	x.length = exchange.UnknownLength
+	x.upload = x.newUpload(from, 0)
+	x.upload.trailer = trailer
+	x.upload.end(io.EOF)
+	x.hangUp.beginRequest(x.in)
+	return nil
 }
 
 func (x *Exchange) gather(spec *manifest.Function) *problem {

@@ -7,32 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/http2"
-
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/peer/mesh"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // In these cases the gateway is not shown what it would need to know.
-
-func TestTrailerThatWasNotAnnouncedArrivesInHTTP2(t *testing.T) {
-	bug, trailer := testenv.KnownBug(t, "R10"), make(chan []abi.Field, 1)
-	f := frameTo(t, serve(t, func(x *Exchange) {
-		echo(x)
-		trailer <- x.h2.trailer()
-	}), 1<<20)
-	f.ask("POST", "/", false)
-	f.WriteData(f.lastID, false, []byte("seat"))
-	f.WriteHeaders(http2.HeadersFrameParam{StreamID: f.lastID, BlockFragment: []byte("\x00\x03sum\x017"), EndHeaders: true, EndStream: true})
-	if got := f.outcome(); got != "200" {
-		t.Fatalf("got %s", got)
-	}
-	if len(<-trailer) == 0 {
-		bug.Errorf("the trailer was dropped")
-	}
-}
 
 func TestAbortShowsInHTTP10BehindAProxyThatIsNotTrusted(t *testing.T) {
 	bug, s := testenv.KnownBug(t, "K12"), newStreamShop(t, false, Options{})

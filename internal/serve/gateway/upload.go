@@ -16,14 +16,17 @@ import (
 
 var pieceBuffers = sync.Pool{New: func() any { return new([exchange.PieceBytes]byte) }}
 
+var errLateTrailer = errors.New("a trailer came that the server cannot be sent")
+
 // An upload is the exchange.Body of a client's request, or what it sends after a switch of protocols.
 type upload struct {
-	x        *Exchange
-	from     sender
-	switched bool
-	pending  chan arrival  // from a read that nextBy gave up on
-	queued   *hangUp       // nil once the function has begun to read
-	ended    chan struct{} // closed once err is set
+	x            *Exchange
+	from         sender
+	switched     bool
+	endsAtLength bool          // its server is told a length in HTTP/1.1, after which no trailer can follow
+	pending      chan arrival  // from a read that nextBy gave up on
+	queued       *hangUp       // nil once the function has begun to read
+	ended        chan struct{} // closed once err is set
 
 	reading sync.Mutex // held during a read, which alone uses the fields below
 	in      io.Reader
@@ -127,6 +130,9 @@ func (u *upload) receive() ([]byte, error) {
 	case u.allowed < 0:
 		return nil, exchange.ErrTooLarge
 	case stated && u.left == 0:
+		if err := u.atEnd(io.EOF); err != io.EOF { // with its last bytes, the server would take it for whole
+			return nil, err
+		}
 		return room[:n], io.EOF
 	case stated && err == io.EOF:
 		return nil, io.ErrUnexpectedEOF
@@ -143,7 +149,10 @@ func (u *upload) atEnd(err error) error {
 	if err != nil {
 		return err
 	}
-	u.trailer = slices.DeleteFunc(trailer, func(f abi.Field) bool { return !mayTrail(f) || !u.from.maySend([]byte(f.Name)) })
+	u.trailer = slices.DeleteFunc(trailer, u.from.mayNotTrail)
+	if len(u.trailer) > 0 && u.endsAtLength {
+		return errLateTrailer
+	}
 	return io.EOF
 }
 
@@ -212,6 +221,8 @@ func problemOfBody(err error) *problem {
 		return nil
 	case err == exchange.ErrTooLarge:
 		return tooLarge
+	case err == errLateTrailer:
+		return hasTrailers
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return tooSlow
 	}
