@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/peer/transport"
 	"github.com/forktree/forktree/internal/sys/panics"
 )
 
@@ -97,7 +96,6 @@ func newConn(m *Mesh, raw net.Conn, node string) *conn {
 	if socket, ok := raw.(interface{ KeepLittleUnsent() }); ok {
 		socket.KeepLittleUnsent()
 	}
-	transport.RetrySoon(raw) // or five drops of one packet would be a silence of over deadAfter
 	negotiated, ok := raw.(interface{ Protocol() string })
 	return &conn{
 		mesh: m, raw: raw, node: node, born: time.Now(), wholeOnly: ok && negotiated.Protocol() != Protocol,

@@ -53,15 +53,6 @@ func (c *Conn) KeepLittleUnsent() {
 	setOption(c.NetConn(), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, littleUnsent)
 }
 
-// RetrySoon has a lost packet sent again at even pauses, six times, before those begin to double.
-// The kernel does so only while few are in flight, so it adds little to a full link.
-func RetrySoon(conn net.Conn) {
-	if secure, ok := conn.(*Conn); ok {
-		conn = secure.NetConn()
-	}
-	setOption(conn, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
-}
-
 // setOption reports whether it set a socket option. A connection without it is
 // only slower, and a modelled link has no socket to set it on.
 func setOption(conn net.Conn, level, option, value int) (set bool) {
