@@ -247,7 +247,7 @@ func (a *account) setShed(shed bool) {
 	}
 	a.budget.held.Add(sign * a.held)
 	a.budget.connections.Add(sign * a.sockets)
-	a.owner.add(sign*a.held, sign*a.sockets)
+	a.budget.addTo(a.owner, sign*a.held, sign*a.sockets)
 }
 
 func (a *account) wasShed() bool {
@@ -268,7 +268,7 @@ func (a *account) hold(bytes int64) bool {
 		more = -a.held
 	}
 	a.held += more
-	a.owner.add(more, 0)
+	a.budget.addTo(a.owner, more, 0)
 	if a.credit > 0 { // it will not be shed, so it gets none of the overdraft
 		bytes = max(bytes, smallRequest+1)
 	}

@@ -47,6 +47,7 @@ type Budget struct {
 
 	born         time.Time
 	shares       [shares]share
+	heavy        atomic.Int64 // shares of over heavyBytes
 	lastCaller   atomic.Pointer[share]
 	companyUntil atomic.Int64 // since born
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	shares = 8192
 	// A client that holds more than one part in hogOneIn of the budget is a hog.
 	hogOneIn = 8
+	// A client is heavy if it holds more than a browser with six connections does. See hogsFrom.
+	heavyBytes = 512 << 10
 	// companyTime is how long a node believes that it has more than one client.
 	companyTime = 30 * time.Second
 )
@@ -20,11 +23,23 @@ const (
 // connections count for a client while they carry that client's request.
 type share struct{ held, connections atomic.Int64 }
 
-func (s *share) add(bytes, connections int64) {
-	if s != nil {
-		s.held.Add(bytes)
-		s.connections.Add(connections)
+func (b *Budget) addTo(s *share, bytes, connections int64) {
+	if s == nil {
+		return
 	}
+	s.connections.Add(connections)
+	if held := s.held.Add(bytes); (held > heavyBytes) != (held-bytes > heavyBytes) {
+		b.heavy.Add(int64(cmp.Compare(bytes, 0)))
+	}
+}
+
+// hogsFrom returns how much of a limit makes a hog. With many heavy clients that is less, so that
+// together they leave half to the others, however they divide a flood among their addresses.
+func hogsFrom(limit int64, isHeavy bool, heavyClients int64) int64 {
+	if isHeavy {
+		return limit / max(hogOneIn, 2*heavyClients)
+	}
+	return limit / hogOneIn
 }
 
 func (b *Budget) shareOf(client fair.Client) *share { return &b.shares[client%shares] }
@@ -39,8 +54,12 @@ func (b *Budget) noteCaller(s *share) {
 // isHog reports whether a client holds too much, beside that many bytes of the request
 // in question. One that is alone may have it all, as it may be a balancer that nobody has named.
 func (b *Budget) isHog(s *share, beside int64) bool {
-	return s != nil && (s.held.Load()-beside > b.limit.Load()/hogOneIn || s.connections.Load()-1 > b.maxConnections/hogOneIn) &&
-		int64(time.Since(b.born)) < b.companyUntil.Load()
+	if s == nil {
+		return false
+	}
+	held, heavy := s.held.Load()-beside, b.heavy.Load()
+	over := func(has, limit int64) bool { return has > hogsFrom(limit, held > heavyBytes, heavy) }
+	return (over(held, b.limit.Load()) || over(s.connections.Load()-1, b.maxConnections)) && int64(time.Since(b.born)) < b.companyUntil.Load()
 }
 
 // assign makes the account count for a client, or with nil for none.
@@ -48,8 +67,8 @@ func (a *account) assign(s *share) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if s != a.owner && !a.shed {
-		a.owner.add(-a.held, -a.sockets)
-		s.add(a.held, a.sockets)
+		a.budget.addTo(a.owner, -a.held, -a.sockets)
+		a.budget.addTo(s, a.held, a.sockets)
 	}
 	a.owner = s
 }

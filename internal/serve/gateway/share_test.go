@@ -27,7 +27,8 @@ import (
 // A printer is a shop whose function answers at once, with its URI or for /large with largeAnswer bytes.
 type printer struct {
 	shop
-	ran atomic.Int64 // large answers
+	ran     atomic.Int64 // large answers
+	waiting atomic.Int64 // requests for /wait, which last as long as the test
 }
 
 const largeAnswer = 500_000
@@ -37,6 +38,10 @@ func newPrinter(t *testing.T, options Options) *printer {
 	f := entryTo(t, func(call handOver) []byte {
 		request, _ := abi.ParseRequest(call.request)
 		body := []byte(request.URI)
+		if request.URI == "/wait" {
+			p.waiting.Add(1)
+			<-t.Context().Done()
+		}
 		if strings.HasPrefix(request.URI, "/large") {
 			p.ran.Add(1)
 			body = make([]byte, largeAnswer)

@@ -39,11 +39,15 @@ type streamRoom struct {
 	open          map[*openStream]struct{}
 	total         usage
 	clients       map[fair.Client]usage
+	heavy         int64 // of the clients
 	sweeping      bool
 	drainingSince time.Time // zero while the node is in service
 }
 
 type usage struct{ bytes, descriptors int64 }
+
+// isHeavy reports whether that is more than one buyer's streams hold. See hogsFrom.
+func (u usage) isHeavy() bool { return u.bytes > 8<<20 || u.descriptors > 64 }
 
 // An openStream is one exchange's place in the room.
 type openStream struct {
@@ -87,7 +91,8 @@ func (r *streamRoom) hasRoom(client fair.Client, forHog, forOthers int64) bool {
 }
 
 func (r *streamRoom) isHog(client fair.Client) bool {
-	return r.sixteenths(r.clients[client]) >= 16/hogOneIn
+	u := r.clients[client]
+	return u.bytes >= hogsFrom(r.limit, u.isHeavy(), r.heavy) || u.descriptors >= hogsFrom(r.budget.maxConnections, u.isHeavy(), r.heavy)
 }
 
 // crowded is false while every client is invited.
@@ -145,9 +150,15 @@ func (r *streamRoom) remove(s *openStream) {
 
 func (r *streamRoom) charge(s *openStream, more usage) {
 	ofClient := r.clients[s.client]
+	if ofClient.isHeavy() {
+		r.heavy--
+	}
 	for _, u := range []*usage{&s.held, &r.total, &ofClient} {
 		u.bytes += more.bytes
 		u.descriptors += more.descriptors
+	}
+	if ofClient.isHeavy() {
+		r.heavy++
 	}
 	r.clients[s.client] = ofClient
 	if ofClient == (usage{}) {
