@@ -76,6 +76,8 @@ type client struct {
 	readsOneRequest func() bool
 	// skipsBodies, unless nil, reports the same of a server that reads further requests.
 	skipsBodies func() bool
+	// runsHiddenRequests, unless nil, reports whether "Connection: close" fails to prevent that.
+	runsHiddenRequests func(deadline time.Time) bool
 	// connected, unless nil, is shown a new connection in HTTP/1.1 before the request is sent on it.
 	connected func(conn connection, deadline time.Time)
 	// workers, unless nil, takes the place of dial. excused, unless nil, hears of the time that their hooks have added to a request's.
@@ -151,6 +153,7 @@ func (c client) exchange(ctx context.Context, dst []byte, request exchange.Reque
 	hides := x.uploads() || mayHideRequest(asked.Body)
 	x.open = !hides && endsOpen(asked.Body)
 	x.last = hides && !holds(c.readsOneRequest) && !holds(c.skipsBodies)
+	x.wary = x.last && c.runsHiddenRequests != nil && c.runsHiddenRequests(t.deadline)
 	if c.kept != nil && !hides && !x.open && x.inHead <= smallBody && x.Body == nil && asked.Method != http.MethodConnect {
 		x.id = rand.Text()
 		asked.Header = append(asked.Header, abi.Field{Name: idHeader, Value: x.id})
@@ -189,6 +192,7 @@ type roundTrip struct {
 	inHead int    // bytes of the body
 	id     string // empty if the connection is for this request alone
 	last   bool   // it says "Connection: close"
+	wary   bool   // see offerBody
 	open   bool   // see endsOpen
 
 	conn   connection
@@ -225,7 +229,12 @@ func (c client) send(ctx context.Context, dst []byte, trip roundTrip) (got reply
 		}
 	}()
 	sent := time.Now()
-	x.write()
+	withheld := x.wary && !x.offerBody(ctx)
+	if withheld {
+		_ = x.conn.CloseWrite() // so that a server which does read on sees the body cut
+	} else {
+		x.write()
+	}
 	answer, over, err := x.await(ctx, dst, r)
 	switch cut := x.dog.Cause(); {
 	case cut != nil:
@@ -242,6 +251,8 @@ func (c client) send(ctx context.Context, dst []byte, trip roundTrip) (got reply
 		return reply{}, unanswered{err}
 	case err != nil:
 		return reply{}, unanswered{err}
+	case withheld && r.status < http.StatusMultipleChoices:
+		return reply{}, unanswered{errBodyWithheld}
 	case x.last && r.unframed && r.couldChunk:
 		return reply{}, unanswered{errNoLength}
 	case x.reused != nil && !r.echoed && r.rejection != 0:
@@ -322,7 +333,7 @@ func (x *transfer) await(ctx context.Context, dst []byte, r *http1Response) (ans
 	began, over, decided := time.Now(), make(chan struct{}), make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(decided)
-		if x.uploads() && !x.upload.ended.Load() {
+		if x.uploads() && (x.upload == nil || !x.upload.ended.Load()) {
 			x.dog.Cut(errHungUp)
 		} else if x.hangUps != nil && !x.open && x.hangUps.tell(began, over) {
 			x.from.told.Store(true)

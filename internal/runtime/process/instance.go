@@ -35,18 +35,19 @@ type instance struct {
 
 	adoptsNoMore atomic.Bool // see stopAdopting
 
-	client  client
-	kept    *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
-	isPHP   atomic.Pointer[bool] // see readsOneRequest
-	isNode  atomic.Pointer[bool] // see Probe
-	skips   atomic.Pointer[bool] // see skipsBodies
-	workers workerWatch
-	proxied *proxiedServer // nil unless such a one has had the after-clone hook
-	calls   *egress.Session
-	caller  *calls.Caller // nil if it calls no function
-	missed  atomic.Int64  // requests in a row that it left unanswered
-	streams atomic.Int64  // answers that it has begun, and that are still open
-	gone    chan struct{}
+	client     client
+	kept       *keepAlive           // for Invoke alone: a hook or a probe must get a new connection
+	isPHP      atomic.Pointer[bool] // see readsOneRequest
+	isNode     atomic.Pointer[bool] // see Probe
+	skips      atomic.Pointer[bool] // see skipsBodies
+	runsHidden atomic.Pointer[bool] // see runsHiddenRequests
+	workers    workerWatch
+	proxied    *proxiedServer // nil unless such a one has had the after-clone hook
+	calls      *egress.Session
+	caller     *calls.Caller // nil if it calls no function
+	missed     atomic.Int64  // requests in a row that it left unanswered
+	streams    atomic.Int64  // answers that it has begun, and that are still open
+	gone       chan struct{}
 
 	restless bool          // it did not come to rest as it started, and is not waited for again
 	retiring chan struct{} // closed once it has more memory than it may keep
@@ -80,7 +81,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 	}}
 	in.client.timeout, in.client.idle, in.client.h2c = fn.Timeout, fn.IdleTimeout, fn.SpeaksH2C()
 	in.client.readsOneRequest, in.client.skims = in.readsOneRequest, !fn.LimitsBodies()
-	in.client.skipsBodies = in.skipsBodies
+	in.client.skipsBodies, in.client.runsHiddenRequests = in.skipsBodies, in.runsHiddenRequests
 	in.kept = &keepAlive{now: time.Now, ended: fn.Env[reseed.EchoSwitch] != "on"}
 	in.kept.h2c.MostIdle = fn.Lanes() + spareConns
 	return in
