@@ -21,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/serve/gateway"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 const (
@@ -33,6 +34,8 @@ const (
 	maxDirectTries = 3
 	// directStartTime is for copying an image and starting an instance, beyond the manifest's own limits.
 	directStartTime = time.Minute
+	// A node that has a direct request is asked for its status after each directWatchPause, and must answer within directSilence.
+	directWatchPause, directSilence = time.Second, 8 * time.Second
 )
 
 // Direct reaches this node's instances by name. Requests are whole, and in package abi's format.
@@ -71,6 +74,10 @@ func (s *Server) direct(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, spec.MaxBodyBytes))
 	if err != nil {
 		http.Error(w, "the body must arrive whole, and fit in max_body_kb: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	if len(r.Trailer) > 0 {
+		http.Error(w, "a direct request can have no trailers; send them as headers", http.StatusBadRequest)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), directStartTime+spec.WarmupTimeout+2*spec.Timeout)
@@ -158,6 +165,9 @@ func (s *Server) callDirect(ctx context.Context, call directCall) (result direct
 			return directResult{Error: plainError(context.Cause(ctx)).Error()}
 		}
 	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go s.watchDirect(ctx, call, giveUp)
 	encoded, _ := cbor.Marshal(call) // strings, bytes and a number cannot fail
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, peerURL(call.Node)+directPeerPath, bytes.NewReader(encoded))
 	response, err := s.config.Peers.http.Do(request)
@@ -172,6 +182,18 @@ func (s *Server) callDirect(ctx context.Context, call directCall) (result direct
 		return directResult{Error: fmt.Sprintf("no answer from %s: %v", call.Node, plainError(err))}
 	}
 	return result
+}
+
+// watchDirect gives up on a node that falls silent. One that refuses to be asked may be stopping, and still answer.
+func (s *Server) watchDirect(ctx context.Context, call directCall, giveUp context.CancelCauseFunc) {
+	for poll.Sleep(ctx, directWatchPause) {
+		asking, cancel := context.WithTimeout(ctx, directSilence)
+		_, err := s.config.Peers.node(call.Node).NodeStatus(asking, &apiv1.NodeStatusRequest{Function: call.Function})
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) {
+			giveUp(errors.New("it has fallen silent"))
+		}
+	}
 }
 
 func (s *Server) directForPeer(w http.ResponseWriter, r *http.Request) {

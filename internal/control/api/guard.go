@@ -141,6 +141,9 @@ func (g guard) bySession(session string) (caller, error) {
 // admit serves a request for as long as its token stays valid.
 func (g guard) admit(w http.ResponseWriter, r *http.Request, who caller, next http.Handler) {
 	lobby.Admit(r)
+	if r.Trailer == nil {
+		r.Trailer = http.Header{} // so that copies of the request see one that was not announced
+	}
 	ctx := context.WithValue(r.Context(), callerKey{}, who)
 	if who.Role == access.Owner {
 		next.ServeHTTP(w, r.WithContext(ctx))

@@ -179,5 +179,8 @@ func (in *instance) gather(answer exchange.Answer, deadline time.Time, isSample 
 		fmt.Fprintf(in.output, "forktree: a response of over %d bytes is too long; raise max_body_kb in the manifest\n", in.fn.MaxBodyBytes)
 		return nil, errNoResponse
 	}
+	if err == nil && !isSample && len(s.Trailer()) > 0 { // one may say that the body is not to be trusted
+		return nil, fmt.Errorf("%w: it has trailers, which cannot be passed on", runtime.ErrBadResponse)
+	}
 	return whole, err
 }
