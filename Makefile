@@ -19,7 +19,7 @@ dist:
 	deploy/package/build.sh bin/forktree dist
 
 # The packages that run many clusters or servers, which take most of the time.
-LONG := /test/(access|bots|calls|conformance|e2e|faults|images|install|netns|ops|process|rehearse|servers|starts|upgrade|watch|web)$$
+LONG := /test/(access|bots|calls|conformance|e2e|exchanges|faults|images|install|netns|ops|process|rehearse|servers|starts|upgrade|watch|web)$$
 LONG := $(LONG)|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
 # Of those, these take every core that there is, so they run before the fault tests, which count lost requests.
 HUNGRY := /lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$

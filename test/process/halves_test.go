@@ -8,6 +8,7 @@ import (
 	_ "embed"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -40,6 +41,22 @@ type errand struct {
 	id, sum string
 	conn    *net.TCPConn // in HTTP/1.1
 	in      *bufio.Reader
+
+	lateTrailer http.Header // is added once the head has been written
+}
+
+// A trailingBody adds to a request's trailer as it ends.
+type trailingBody struct {
+	io.ReadCloser
+	trailer, more http.Header
+}
+
+func (b trailingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		maps.Copy(b.trailer, b.more)
+	}
+	return n, err
 }
 
 func (e *errand) request(path string, size int) *http.Request {
@@ -55,6 +72,10 @@ func (e *errand) send(r *http.Request) (answer *http.Response) {
 	clustertest.Eventually(e, func() (err error) {
 		r := r.Clone(e.Context())
 		r.Body, _ = r.GetBody()
+		if e.lateTrailer != nil {
+			r.Trailer = http.Header{}
+			r.Body = trailingBody{r.Body, r.Trailer, e.lateTrailer}
+		}
 		if answer, err = e.roundTrip(r); err != nil {
 			e.Fatal(err)
 		}
@@ -135,6 +156,13 @@ var errands = map[string]func(e *errand){
 		r := e.request("/trailers?", 10)
 		r.ContentLength, r.Trailer = -1, http.Header{"X-Sum": {"42"}}
 		if got := e.expect(r, 200, "X-Sum "+e.sum).Trailer; got.Get("X-Sum") != "42" {
+			e.Errorf("%v came back", got)
+		}
+	},
+	"trailers that were not announced": func(e *errand) {
+		r := e.request("/trailers?", 10)
+		r.ContentLength, e.lateTrailer = -1, http.Header{"X-Sum": {"42"}}
+		if got := e.expect(r, 200, "undefined "+e.sum).Trailer; got.Get("X-Sum") != "42" {
 			e.Errorf("%v came back", got)
 		}
 	},
