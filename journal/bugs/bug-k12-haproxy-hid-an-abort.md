@@ -13,6 +13,12 @@
 **Left.** A proxy that is set up otherwise can still hide one, and so can one that is not trusted, in HTTP/1.0. The gateway cannot
 see either.
 
-Open for those. HAProxy hid a reset, a close and a bad chunk alike, so no way of aborting helps. An HTTP/1.0 request from an untrusted
-proxy looks like a client's, and to hold back all such answers would end streams through nginx, whose default is HTTP/1.0.
-`TestAbortShowsInHTTP10BehindAProxyThatIsNotTrusted` is an expected failure.
+Open for those, and no fix is possible in the gateway. HAProxy hid a reset, a close and a bad chunk alike, so no way of aborting
+helps, and the gateway could only keep from streaming. But a proxy that passes TCP on sends the very bytes that a client does.
+
+**Built, and failed.** Every client in HTTP/1.0 was treated like one behind a trusted proxy. An event stream then got an error with
+no proxy at all (`TestBodyThatOnlyACloseEndsIsResetIfItFails`), as it would through nginx, whose default is HTTP/1.0. For HTTP/2 in
+`mode http` the same cure would end all streams.
+
+`TestAbortShowsBehindAProxyThatIsNotSetUpAsTheManualSays` is an expected failure. It kills a real instance behind real HAProxy, and
+shows both cases.

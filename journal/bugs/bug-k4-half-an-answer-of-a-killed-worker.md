@@ -17,5 +17,9 @@ the port was [wrong](bug-j1520-a-helper-counts-as-a-killed-worker.md).
 
 Open for a handler that gives up halfway, and a worker that exits with status 0 in mid-answer. Both send the same bytes and end in the
 same way as after a whole answer, so nothing outside can tell. `TestHalfAnAnswerOfAHandlerThatGivesUpIsNotPassedOn` is an expected
-failure. A process forked for one request is missed if it dies before its head is read. Before Linux 6.15, so is a worker that its
+failure. No fix is possible: under `strace`, Python's server made the same calls on the socket (`sendto` of the same 22 bytes,
+`shutdown`, `close`) for a handler that raised and for one that had finished, and went on serving. To fail the first is to fail every
+answer with no length.
+
+A process forked for one request is missed if it dies before its head is read. Before Linux 6.15, so is a worker that its
 parent has collected already.

@@ -11,9 +11,9 @@ sent a header in several frames is charged for the larger buffers.
 
 **Test.** `TestLongHeaderInHTTP2CostsOnlyItsOwnRequest`.
 
-**Left.** A bare `%` is still reset, since package http has no hook before it parses the path:
-`TestBarePercentSignInHTTP2GetsAnAnswer`. A header over the 128 KiB that the gateway announces still ends the connection.
+**The bare `%`** was still reset after that, since package http has no hook before it parses the path. The rewriter that
+[trailers needed](bug-r10-trailers-dropped-with-h2c.md) now hands it the path as a query, which it does not check, and the function gets the
+path as it does in HTTP/1. Tests: `TestBarePercentSignInHTTP2ReachesTheFunction`, `TestFaultyHeaderInHTTP2CostsWhatTheProtocolSays`.
 
-Open for those. A fix would decode and encode every client's headers again before package http sees them. That was not built: it is a
-second parser on the public port, for a request that does not run and is told so by the reset. Some limit on headers must end the
-connection, since one that is not decoded leaves the shared table unknown.
+**The bound.** A client that goes over the 128 KiB which the gateway announces can still lose its own connection. Some bound must do
+that: no other frame may pass while a header is sent, and one that is not decoded leaves the shared table unknown.
