@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"reflect"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
@@ -14,15 +15,29 @@ import (
 // cut them down to the old types. A transaction's locks keep others from changing its tables, but any statement of its own may
 // change them, or its search_path. A description is therefore used again only if a transaction repeats its statement at once.
 
-// forgetDescriptions takes the next statement, or "" if that has no one text. It spares a connection that has
-// a named statement, which pgx would forget too. That one ends with its session.
+// forgetDescriptions takes the next statement, or "" if that has no one text. A named statement lasts as long as its session.
 func forgetDescriptions(conn *pgx.Conn, next string) {
 	s := socketOf(conn)
 	repeats := next != "" && next == s.lastText && conn.PgConn().TxStatus() != 'I'
-	if s.lastText = next; !repeats && !s.isSingleUse() {
+	switch s.lastText = next; {
+	case repeats:
+	case s.isSingleUse():
+		forgetUnnamed(conn)
+	default:
 		ended, end := context.WithCancel(context.Background())
 		end()
 		_ = conn.DeallocateAll(ended) // which empties pgx's caches, and then sends nothing
+	}
+}
+
+// forgetUnnamed reaches into pgx, which has no call that empties this cache and spares named statements.
+func forgetUnnamed(conn *pgx.Conn) {
+	field := reflect.ValueOf(conn).Elem().FieldByName("descriptionCache")
+	if !field.IsValid() { // the program chooses pgx's version
+		return
+	}
+	if cache, ok := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(interface{ InvalidateAll() }); ok {
+		cache.InvalidateAll()
 	}
 }
 

@@ -3,6 +3,7 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -131,5 +132,31 @@ func TestFailureToConnectNamesItsCause(t *testing.T) {
 			n.more = more
 			mustFail(t, n.start("r", false).Ping(), cause)
 		})
+	}
+}
+
+func TestNamedStatementKeepsNoOtherDescription(t *testing.T) {
+	n, ctx := newNode(t, 1), t.Context()
+	pool, err := OpenPool(n.start("r", false).name, func(c *pgxpool.Config) {
+		c.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+			_, err := conn.Prepare(ctx, "clock", "SELECT now()")
+			return err
+		}
+	})
+	must(t, err)
+	defer pool.Close()
+	tx, err := pool.Begin(ctx)
+	must(t, err)
+	defer tx.Rollback(ctx)
+	for _, step := range [][]any{
+		{"CREATE TABLE sales (price integer)"}, {"INSERT INTO sales VALUES ($1)", 5.0}, {"clock"},
+		{"ALTER TABLE sales ALTER price TYPE numeric"}, {"INSERT INTO sales VALUES ($1)", 19.99}, {"clock"},
+	} {
+		_, err := tx.Exec(ctx, step[0].(string), step[1:]...)
+		must(t, err)
+	}
+	var stored string
+	if must(t, tx.QueryRow(ctx, "SELECT max(price)::text FROM sales").Scan(&stored)); stored != "19.99" {
+		t.Errorf("19.99 was stored as %s", stored)
 	}
 }
