@@ -49,8 +49,8 @@ type pooler struct {
 	stamp               string // an expression that changes with the stored functions
 	functions, settings string // its value, and that of settingsStamp, when the session was opened
 	unnamed             bool   // one of them computes a setting's name, or they cannot be read
-	// opaque has the names of those that run data as a statement, and of their callers.
-	opaque map[string]bool
+	// The opaque ones lead to a statement that is data, and the native ones to code in C.
+	opaque, native routineNames
 }
 
 const (
@@ -154,7 +154,7 @@ func (t *loanTraces) read(s *session, text string, whole bool) {
 	}
 	isNew := func(name string) bool { return !slices.Contains(t.names, name) }
 	unseen := !whole || s.pooler.hidesTraces(text)
-	t.any = t.any || found.Any || unseen
+	t.any = t.any || found.Any || unseen || s.pooler.native.areIn(text)
 	t.unknown = t.unknown || found.Unnamed || unseen || slices.ContainsFunc(found.Names, isNew)
 }
 
