@@ -12,6 +12,8 @@ const (
 	patience = 10 * time.Millisecond // see claim.impatient
 	maxIdle  = 10 * time.Minute
 	maxAge   = time.Hour // so that connections follow a database that has moved
+	// formerWait is how long a connection to a former address still counts. It may be to the same server, or to one that hangs.
+	formerWait = 250 * time.Millisecond
 )
 
 // A pool has one function's connections to one database.
@@ -110,8 +112,25 @@ func (p *pool) settle(w *waiter) {
 func (p *pool) change(edit func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	edit()
+	if edit(); len(p.waiters) > 0 {
+		p.writeOffFormer()
+	}
 	p.waiters = slices.DeleteFunc(p.waiters, p.grant)
+}
+
+// writeOffFormer frees the slots that nobody holds, if they were for another address. It needs the lock.
+func (p *pool) writeOffFormer() {
+	address, err := p.secret(p.database)
+	if err != nil {
+		return
+	}
+	for _, s := range p.slots.all {
+		if s.address != string(address) && s.holder.client == nil && !s.former {
+			s.former = true
+			time.AfterFunc(formerWait, func() { p.change(func() { p.slots.remove(s) }) })
+		}
+	}
+	p.discardIdle(func(s *slot) bool { return s.former })
 }
 
 // grant reports whether the waiter has been dealt with.
@@ -126,11 +145,10 @@ func (p *pool) grant(w *waiter) bool {
 	}
 	w.slot = s
 	c := w.claim // which changes under the lock
-	if wasIdle < disusedAfter && !inherited {
-		if address, err := p.secret(p.database); err == nil && s.session.suits(c, address, wasIdle) {
-			w.ready <- nil
-			return true
-		}
+	address, err := p.secret(p.database)
+	if s.address = string(address); err == nil && wasIdle < disusedAfter && !inherited && s.session.suits(c, address, wasIdle) {
+		w.ready <- nil
+		return true
 	}
 	go func() { w.ready <- p.makeReady(s, c, wasIdle, inherited) }()
 	return true
@@ -195,7 +213,7 @@ func (p *pool) recycle(s *slot, left condition, traces loanTraces) {
 func (p *pool) rest(s *slot) {
 	p.change(func() {
 		ended := s.tenant.warmup != nil && s.tenant.warmup.ctx.Err() != nil
-		if p.closed || ended || len(p.slots.all) > s.tenant.bound || time.Since(s.session.opened) > maxAge {
+		if p.closed || ended || s.former || len(p.slots.all) > s.tenant.bound || time.Since(s.session.opened) > maxAge {
 			go p.discard(s, false)
 			return
 		}

@@ -37,6 +37,8 @@ type slot struct {
 	keptUntil time.Time
 
 	session *session // may be nil, or another tenant's, until it is made ready
+	address string   // the secret's value when it was last granted
+	former  bool     // the secret has changed, and it is never lent again
 }
 
 func (s *slot) idle() bool { return !s.idleSince.IsZero() }
