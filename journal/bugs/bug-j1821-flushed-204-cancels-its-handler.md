@@ -1,6 +1,6 @@
 # J1821: a Go handler that flushes a 204 has its context cancelled, and its confirmed order is not saved
 
-Open. Found by a model testing Go functions from outside. A handler confirms an order with `WriteHeader(204)` and `Flush`, and 50 ms later
+Found by a model testing Go functions from outside. A handler confirms an order with `WriteHeader(204)` and `Flush`, and 50 ms later
 saves it by a call with `r.Context()`. The client keeps its connection. 20 of 20 calls fail with "context canceled". With 202 and
 `Content-Length: 0`, all are saved. Under `net/http` the context lasts until the client leaves or the handler returns.
 
@@ -8,3 +8,11 @@ saves it by a call with `r.Context()`. The client keeps its connection. 20 of 20
 
 **Cause.** For a status with no body, `Exchange.answerInPieces` sends the head and returns, and `relay` then closes the answer.
 `wasm.stream.leave` takes that for a client that has left, and treats the handler as one that has run past its `timeout`. By reading, so it is with 304 and `HEAD`.
+
+**Fix.** A 204 or 304 takes the way of any other answer in parts: the head leaves at once, and the exchange lasts until the handler
+returns or the client leaves. So it does for an h2c server. `HEAD` still ends with its head, as the manual now says, since an endless
+answer would keep a connection from its next request, which behind a proxy is another client's.
+
+**Test.** `TestHandlerGoesOnAfterAHeadWithNoBody`.
+
+**Cost.** As under `net/http`, the connection's next request in HTTP/1 waits for the handler.

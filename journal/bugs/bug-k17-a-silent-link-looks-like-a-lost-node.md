@@ -13,7 +13,7 @@ runs. Runs differ widely, and the second group ran on busier cores.
 | | 1.4 times | 5.6 times |
 |---|---|---|
 | As it is | 10 | |
-| Even pauses between retransmissions (`TCP_THIN_LINEAR_TIMEOUTS`) | 17 | |
+| Even pauses between retransmissions (`TCP_THIN_LINEAR_TIMEOUTS`; eaf35980, removed in fa2b4a52) | 17 | |
 | Pauses of 20 ms to 1 s (`TCP_RTO_MIN_US`, `TCP_RTO_MAX_MS`), set once connected | 25 | |
 | As it is, again | 32 | 58 |
 | Wait 8 s if the kernel retransmits and still hears the peer's | 22 | 68 |

@@ -22,6 +22,11 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) { x.answerWithTraile
 
 func (x *Exchange) answerWithTrailer(r abi.Response, trailer, own []abi.Field) {
 	x.beginHead(r, own)
+	x.endAnswer(r, trailer)
+}
+
+// endAnswer follows beginHead, for a whole response.
+func (x *Exchange) endAnswer(r abi.Response, trailer []abi.Field) {
 	length, known := int64(len(r.Body)), hasBody(r.Status)
 	if x.head && known { // Servers leave the body out, which must not be taken for an empty one.
 		stated := statedLength(r)
@@ -129,11 +134,12 @@ func (x *Exchange) endHead(status int) {
 // answerInPieces sends a response as its body comes. Unless all of that does, the exchange stays unanswered, and so is aborted.
 func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out *pieceWriter, own []abi.Field) {
 	switching := r.Status == http.StatusSwitchingProtocols
-	if x.head || !hasBody(r.Status) && !switching && !out.readsOn {
-		x.answer(r, own...)
+	x.beginHead(r, own)
+	if x.head { // an endless answer would keep the connection from its next request
+		r.Body = nil // which is only the first part
+		x.endAnswer(r, nil)
 		return
 	}
-	x.beginHead(r, own)
 	framed := x.h2 != nil || x.request.Header.IsHTTP11()
 	for _, field := range r.Header {
 		if framed && strings.EqualFold(field.Name, "Trailer") && httpguts.ValidHeaderFieldValue(field.Value) {
