@@ -6,11 +6,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"slices"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/sys/ebpf"
 )
 
 // A host's address is one of the function's own. A server that listens on all its addresses
@@ -61,7 +61,7 @@ func newSteering(routes []Route) (*steering, error) {
 	network, err := os.Open("/proc/thread-self/ns/net")
 	if err == nil {
 		defer network.Close()
-		s.link, err = bpfObject(unix.BPF_LINK_CREATE, &struct{ Program, Target, Attachment uint32 }{uint32(program.Fd()), uint32(network.Fd()), unix.BPF_SK_LOOKUP})
+		s.link, err = ebpf.Object(unix.BPF_LINK_CREATE, &struct{ Program, Target, Attachment uint32 }{uint32(program.Fd()), uint32(network.Fd()), unix.BPF_SK_LOOKUP})
 	}
 	if err != nil {
 		s.close()
@@ -79,16 +79,10 @@ func loadSteering(routes []Route) (_ *steering, program *os.File, err error) {
 		}
 	}()
 	table := struct{ Type, KeyBytes, ValueBytes, Entries uint32 }{unix.BPF_MAP_TYPE_SOCKHASH, uint32(binary.Size(steeringKey{})), 8, maxSteered}
-	if s.table, err = bpfObject(unix.BPF_MAP_CREATE, &table); err != nil {
+	if s.table, err = ebpf.Object(unix.BPF_MAP_CREATE, &table); err != nil {
 		return nil, nil, err
 	}
-	code, license := steeringProgram(int32(s.table.Fd()), routes), []byte("Apache-2.0\x00")
-	program, err = bpfObject(unix.BPF_PROG_LOAD, &struct {
-		Type, Length  uint32
-		Code, License unsafe.Pointer
-		_             [11]uint32 // for a log, flags, a name and a device
-		Attachment    uint32
-	}{Type: unix.BPF_PROG_TYPE_SK_LOOKUP, Length: uint32(len(code)), Code: unsafe.Pointer(&code[0]), License: unsafe.Pointer(&license[0]), Attachment: unix.BPF_SK_LOOKUP})
+	program, err = ebpf.Load(unix.BPF_PROG_TYPE_SK_LOOKUP, unix.BPF_SK_LOOKUP, steeringProgram(int32(s.table.Fd()), routes))
 	return s, program, err
 }
 
@@ -97,7 +91,7 @@ func (s *steering) lead(from netip.AddrPort, to *net.TCPListener) error {
 	err := net.ErrClosed
 	control(s.table, func(table int) {
 		control(to, func(fd int) {
-			_, err = callBPF(unix.BPF_MAP_UPDATE_ELEM, &struct {
+			_, err = ebpf.Call(unix.BPF_MAP_UPDATE_ELEM, &struct {
 				Table uint64
 				Key   *steeringKey
 				Value *uint64
@@ -113,56 +107,30 @@ func (s *steering) close() {
 	s.table.Close()
 }
 
-// callBPF takes a member of the kernel's bpf_attr, as a little-endian machine of 64 bits lays it out.
-func callBPF[T any](command uintptr, attributes *T) (uintptr, error) {
-	defer runtime.KeepAlive(attributes)
-	for {
-		result, _, errno := unix.Syscall(unix.SYS_BPF, command, uintptr(unsafe.Pointer(attributes)), unsafe.Sizeof(*attributes))
-		if errno == 0 {
-			return result, nil
-		} else if errno != unix.EAGAIN && errno != unix.EINTR { // the verifier gives way to any signal
-			return 0, os.NewSyscallError("bpf", errno)
-		}
-	}
-}
-
-func bpfObject[T any](command uintptr, attributes *T) (*os.File, error) {
-	fd, err := callBPF(command, attributes)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(fd, "bpf"), nil
-}
-
-// An instruction is the kernel's bpf_insn.
-type instruction struct {
-	code, registers uint8
-	offset          int16
-	value           int32
-}
-
-func steeringProgram(table int32, routes []Route) []instruction {
+func steeringProgram(table int32, routes []Route) []ebpf.Instruction {
 	const (
 		r0, r1, r2, r3, lookup, socket, stack = 0, 1, 2, 3, 6, 7, 10 // registers
 		family, protocol, address, port       = 8, 12, 40, 60        // offsets into bpf_sk_lookup
 		find, release, assign                 = 1, 86, 124           // the kernel's functions
 		drop, pass                            = 0, 1
 	)
-	op := func(code, to, from uint8, offset int16, value int32) instruction {
-		return instruction{code, from<<4 | to, offset, value}
+	op := ebpf.Op
+	move := func(to, from uint8) ebpf.Instruction {
+		return op(unix.BPF_ALU64|unix.BPF_MOV|unix.BPF_X, to, from, 0, 0)
 	}
-	move := func(to, from uint8) instruction { return op(unix.BPF_ALU64|unix.BPF_MOV|unix.BPF_X, to, from, 0, 0) }
-	set := func(to uint8, value int32) instruction { return op(unix.BPF_ALU64|unix.BPF_MOV, to, 0, 0, value) }
-	load := func(size uint8, offset int16) instruction {
+	set := func(to uint8, value int32) ebpf.Instruction { return op(unix.BPF_ALU64|unix.BPF_MOV, to, 0, 0, value) }
+	load := func(size uint8, offset int16) ebpf.Instruction {
 		return op(unix.BPF_LDX|unix.BPF_MEM|size, r2, lookup, offset, 0)
 	}
-	store := func(offset int16) instruction { return op(unix.BPF_STX|unix.BPF_MEM|unix.BPF_W, stack, r2, offset, 0) }
-	skipIf := func(register, test uint8, value int32, count int16) instruction {
+	store := func(offset int16) ebpf.Instruction {
+		return op(unix.BPF_STX|unix.BPF_MEM|unix.BPF_W, stack, r2, offset, 0)
+	}
+	skipIf := func(register, test uint8, value int32, count int16) ebpf.Instruction {
 		return op(unix.BPF_JMP|test, register, 0, count, value)
 	}
-	call := func(function int32) instruction { return op(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, function) }
+	call := func(function int32) ebpf.Instruction { return op(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, function) }
 	exit := op(unix.BPF_JMP|unix.BPF_EXIT, 0, 0, 0, 0)
-	begin := []instruction{
+	begin := []ebpf.Instruction{
 		move(lookup, r1),
 		// Leave alone all but TCP over IPv4.
 		load(unix.BPF_W, family), skipIf(r2, unix.BPF_JEQ, unix.AF_INET, 2), set(r0, pass), exit,
@@ -170,7 +138,7 @@ func steeringProgram(table int32, routes []Route) []instruction {
 		load(unix.BPF_W, address),
 	}
 	// Leave alone an address that is no host's, such as the instance's own. Each match skips the rest of these.
-	choose := []instruction{
+	choose := []ebpf.Instruction{
 		load(unix.BPF_B, address), skipIf(r2, unix.BPF_JNE, 127, 3),
 		load(unix.BPF_B, address+1), skipIf(r2, unix.BPF_JEQ, namedNet, 3), skipIf(r2, unix.BPF_JEQ, wildcardNet, 2), set(r0, pass), exit,
 	}
@@ -179,7 +147,7 @@ func steeringProgram(table int32, routes []Route) []instruction {
 			choose = slices.Insert(choose, 0, op(unix.BPF_JMP32|unix.BPF_JEQ, r2, 0, int16(len(choose)), int32(binary.NativeEndian.Uint32(host.AsSlice()))))
 		}
 	}
-	return slices.Concat(begin, choose, []instruction{
+	return slices.Concat(begin, choose, []ebpf.Instruction{
 		// Look the address up, and refuse the connection if it has no gate.
 		load(unix.BPF_W, address), store(-8), load(unix.BPF_W, port), store(-4),
 		op(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, r1, unix.BPF_PSEUDO_MAP_FD, 0, table), {},

@@ -3,6 +3,7 @@ package pgpool
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -129,10 +130,27 @@ func (e *escort) beginTurn(out, data []byte) []byte {
 	} else if e.held {
 		out = e.add(out, release, toRelease)
 	}
-	if e.held = false; e.replaced && e.unnamed != nil && data[0] == 'B' && len(field(data, 1)) == 0 {
+	bindsUnnamed := data[0] == 'B' && len(field(data, 1)) == 0
+	if probes := e.session.probes; probes != "" && (!bindsUnnamed || e.unnamed != nil) && isHalfATurn(data) {
+		if e.session.showFreezes(true); e.inTx {
+			probes = strings.ReplaceAll(probes, "SET", "SET LOCAL")
+		}
+		out = e.add(out, query(probes), toNode)
+	}
+	if e.held = false; e.replaced && e.unnamed != nil && bindsUnnamed {
 		out = e.add(out, e.unnamed, toParse)
 	}
 	return out
+}
+
+// isHalfATurn reports whether the server may begin to work on data, and then wait for more.
+func isHalfATurn(data []byte) bool {
+	if data[0] == 'Q' {
+		return slices.Contains(sqltext.Commands(string(field(data, 0))), sqltext.Copy)
+	}
+	ends := false
+	new(abi.Stream).Scan(data, func(kind, _ byte) { ends = ends || endsTurn(kind) })
+	return !ends
 }
 
 func isLoneCopy(data []byte) bool {

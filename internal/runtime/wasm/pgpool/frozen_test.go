@@ -2,9 +2,12 @@ package pgpool
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/cli/local"
@@ -29,6 +32,10 @@ func startOverTCP(t *testing.T) (*database.Server, string) {
 	return server, fmt.Sprintf("postgres://lab:lab@127.0.0.1:%d/postgres", ports[0])
 }
 
+func loanOf(s *session) *loan {
+	return &loan{slot: &slot{session: s}, conn: s.Conn(), escort: newEscort(s)}
+}
+
 // lendAndSend reads no answer, as a frozen node would not.
 func lendAndSend(t *testing.T, address string, limit time.Duration, texts ...string) *loan {
 	s, err := connect("db", address, "test", limit, pooler{})
@@ -36,7 +43,7 @@ func lendAndSend(t *testing.T, address string, limit time.Duration, texts ...str
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { s.Conn().Close() })
-	l := &loan{slot: &slot{session: s}, conn: s.Conn(), escort: newEscort(s)}
+	l := loanOf(s)
 	for _, text := range texts {
 		if err := l.send(query(text)); err != nil {
 			t.Fatal(err)
@@ -75,11 +82,87 @@ func TestServerEndsTheTransactionOfAFrozenNode(t *testing.T) {
 	}
 }
 
-func TestServerEndsTheCopyOfAFrozenNode(t *testing.T) {
-	server, address := startOverTCP(t)
+// halves are the beginnings of turns, each of which locks the table.
+var halves = map[string][]byte{
+	"copy":                  query("COPY seats FROM STDIN"),
+	"copy in a transaction": append(query("BEGIN"), query("COPY seats FROM STDIN")...),
+	"batch":                 encode(&pgproto3.Parse{Query: "DELETE FROM seats"}, &pgproto3.Bind{}, &pgproto3.Execute{}),
+}
+
+const halfVariable, addressVariable = "PGPOOL_TEST_HALF", "PGPOOL_TEST_ADDRESS"
+
+// TestMain lets the tests run their own program as a node that freezes.
+func TestMain(m *testing.M) {
+	half := halves[os.Getenv(halfVariable)]
+	if half == nil {
+		m.Run()
+		return
+	}
+	s, err := connect("db", os.Getenv(addressVariable), "test", time.Second, pooler{})
+	if err == nil {
+		err = loanOf(s).send(half)
+	}
+	if err != nil {
+		panic(err)
+	}
+	unix.Kill(os.Getpid(), unix.SIGSTOP)
+	time.Sleep(time.Minute)
+	s.Conn().Close()
+}
+
+// unlocksAfterFreeze reports whether the lock of a node that freezes after one of the halves goes in time.
+func unlocksAfterFreeze(t *testing.T, server *database.Server, address, half string, patience time.Duration) bool {
+	node := exec.CommandContext(t.Context(), os.Args[0])
+	node.Env, node.Stderr = append(os.Environ(), halfVariable+"="+half, addressVariable+"="+address), t.Output()
+	node.SysProcAttr = &unix.SysProcAttr{Setpgid: true} // a group with a stopped process is hung up when it is orphaned
+	if err := node.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { node.Wait() })
+	becomes := func(want bool, patience time.Duration) bool {
+		locked := !want
+		for began := time.Now(); locked != want && time.Since(began) < patience; time.Sleep(20 * time.Millisecond) {
+			if err := server.QueryRow(t.Context(), "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'seats'::regclass").Scan(&locked); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return locked == want
+	}
+	if !becomes(true, time.Minute) {
+		t.Fatal("it took no lock")
+	}
+	unlocked := becomes(false, patience)
+	var status unix.WaitStatus
+	if _, err := unix.Wait4(node.Process.Pid, &status, unix.WUNTRACED, nil); !status.Stopped() {
+		t.Fatalf("the node has ended, which frees locks too: %v, %v", status, err)
+	}
+	return unlocked
+}
+
+func TestServerEndsTheHalfSentTurnOfAFrozenNode(t *testing.T) {
+	testenv.Need(t, os.Getuid() == 0, "root, for BPF")
+	t.Parallel()
+	for half := range halves {
+		t.Run(half, func(t *testing.T) {
+			if server, address := startOverTCP(t); !unlocksAfterFreeze(t, server, address, half, 30*time.Second) {
+				t.Error("it keeps its lock")
+			}
+		})
+	}
+}
+
+func TestServerEndsTheCopyOfAFrozenNodeOverAUnixSocket(t *testing.T) {
+	server, _ := startOverTCP(t)
 	bug := testenv.KnownBug(t, "J1570")
-	if l := lendAndSend(t, address, time.Second, "BEGIN", "COPY seats FROM STDIN"); !endsWithin(t, server, l, 4*time.Second) {
-		bug.Errorf("its transaction is still open")
+	if !unlocksAfterFreeze(t, server, server.Address, "copy in a transaction", 4*time.Second) {
+		bug.Errorf("it keeps its lock")
+	}
+}
+
+func TestSlowWriterDoesNotPassForAFrozenNode(t *testing.T) {
+	server, address := startOverTCP(t)
+	if l := lendAndSend(t, address, 4*time.Second, "BEGIN", "COPY seats FROM STDIN"); endsWithin(t, server, l, 7*time.Second) {
+		t.Error("its import was ended")
 	}
 }
 
@@ -112,5 +195,28 @@ func TestWindowIsNarrowOnlyWhileTheGuestIsBehind(t *testing.T) {
 	}
 	if behind, waiting := after(-time.Minute), after(time.Second); behind != narrowBytes || waiting < 8<<20 {
 		t.Errorf("it is %d bytes for a guest that is behind, and %d for one that waits", behind, waiting)
+	}
+}
+
+func TestTurnInTwoWritesRunsTheStatementThatWasDescribed(t *testing.T) {
+	server, address := startOverTCP(t)
+	l := lendAndSend(t, address, time.Hour)
+	for _, data := range [][]byte{
+		encode(&pgproto3.Parse{Query: "INSERT INTO seats VALUES ('a')"}, &pgproto3.Sync{}),
+		encode(&pgproto3.Bind{}), encode(&pgproto3.Execute{}, &pgproto3.Sync{}),
+		query("COPY seats FROM STDIN"), encode(&pgproto3.CopyData{Data: []byte("b\n")}, &pgproto3.CopyDone{}),
+	} {
+		if err := l.send(data); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for !l.escort.isQuiet() {
+		if _, err := l.receive(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	rows := 0
+	if err := server.QueryRow(t.Context(), "SELECT count(*) FROM seats").Scan(&rows); rows != 2 || l.received.answered != 3 {
+		t.Errorf("it stored %d of 2 rows, and had %d answers to 3 turns: %v", rows, l.received.answered, err)
 	}
 }

@@ -26,6 +26,8 @@ const (
 	tidyTimeout = 5 * time.Second
 	// maxMessageBytes bounds the answers to the node's own statements.
 	maxMessageBytes = 1 << 20
+	// longestProbePause is the most seconds that Linux takes.
+	longestProbePause = 1<<15 - 1
 	// A session's status, as PostgreSQL reports it.
 	outsideTx = 'I'
 
@@ -50,8 +52,11 @@ type session struct {
 	guard string
 	// localLimits are statements that do so for one transaction, and limit the wait for a node that reads nothing.
 	localLimits string
-	pooler      *pooler // nil if there is none
-	window      window
+	// probes are statements that have the server find a silent node within that limit. They are empty where it would only probe a pooler.
+	probes   string
+	filtered bool    // see showFreezes
+	pooler   *pooler // nil if there is none
+	window   window
 }
 
 // reportedParameters are those that a server announces and a driver may rely on.
@@ -139,6 +144,9 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration, through po
 			s.guard = fmt.Sprintf("SET %s = %d", idleSetting, millis)
 		}
 	}
+	if s.limited && direct && s.window.socket != nil {
+		s.probes = fmt.Sprintf("SET tcp_keepalives_idle = %d; SET tcp_keepalives_interval = %[1]d; SET tcp_keepalives_count = 3", min((millis+3999)/4000, longestProbePause))
+	}
 	if !direct {
 		s.pooler = &through
 		if err := s.pooler.meet(ctx, s.PgConn); err != nil {
@@ -176,7 +184,7 @@ func (s *session) clean(inTransaction bool, traces loanTraces) (err error) {
 	defer cancel()
 	// A fresh deadline also undoes the one that ended the loan's calls.
 	_ = s.Conn().SetDeadline(time.Now().Add(tidyTimeout)) // fails only when closed, and then so does Flush
-	if s.pooler != nil {
+	if s.showFreezes(false); s.pooler != nil {
 		err = s.pooler.clean(context.Background(), s.PgConn, inTransaction, traces)
 	} else {
 		err = s.discardAll(inTransaction)
