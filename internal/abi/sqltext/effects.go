@@ -56,6 +56,7 @@ func commandOf(first, statement string) Command {
 type Traces struct {
 	Any      bool
 	Settings bool
+	Listens  bool
 	// Names are those of its made-up settings, such as app.tenant, which PostgreSQL does not list.
 	// They have only letters, digits, dots and underscores.
 	Names []string
@@ -93,7 +94,7 @@ func TracesOf(code string) (t Traces) {
 		case verb == "set", verb == "reset":
 			t.set(name)
 		default:
-			t.Any = true
+			t.Any, t.Listens = true, t.Listens || verb == "listen"
 		}
 	}
 	for at := setConfig().FindStringIndex(code); at != nil; at = setConfig().FindStringIndex(code) {

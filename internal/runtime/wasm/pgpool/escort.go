@@ -81,12 +81,24 @@ func encode(messages ...pgproto3.FrontendMessage) (encoded []byte) {
 
 func query(text string) []byte { return encode(&pgproto3.Query{String: text}) }
 
+// A Conn may be idle for as long as it likes.
+const holding = "BEGIN; SET LOCAL " + idleSetting + " = 0"
+
 var (
-	// A Conn may be idle for as long as it likes. A row says that it listens, and the hold would keep its notifications back.
-	hold = query("BEGIN; SET LOCAL " + idleSetting + " = 0; SELECT FROM pg_listening_channels() LIMIT 1")
+	plainHold = query(holding)
+	// A row says that it listens, and the hold would keep its notifications back.
+	askingHold = query(holding + "; SELECT FROM pg_listening_channels() LIMIT 1")
 	// The release has no Sync, so the pooler never hears that the session is free. It leaves no statement for a Bind of the guest's to run.
 	release = encode(&pgproto3.Parse{Query: "COMMIT"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Close{ObjectType: 'S'})
 )
+
+// hold asks only if the guest may listen, since the session can have another client's channels.
+func (e *escort) hold() []byte {
+	if e.traces.mayListen {
+		return askingHold
+	}
+	return plainHold
+}
 
 // outbound takes bytes from the guest, and returns those for the server.
 func (e *escort) outbound(data []byte) (out []byte) {
@@ -121,7 +133,7 @@ func (e *escort) add(out, statement []byte, r reply) []byte {
 
 func (e *escort) beginTurn(out, data []byte) []byte {
 	if look := e.traces.begin(e.session); look != "" {
-		out, e.held = e.add(out, query("BEGIN; "+look), toBaseline), true
+		out, e.held = e.add(out, query("BEGIN; UNLISTEN *; "+look), toBaseline), true
 	}
 	// PgBouncer loses count of what follows a COPY, so no hold can.
 	e.inTurn, e.wrapped = true, e.held && isLoneCopy(data)
@@ -213,7 +225,7 @@ func (e *escort) endTurn(out []byte) []byte {
 	}
 	if e.began = (!e.inTx || mayFallShort) && e.traces.any && !e.listens; e.began {
 		if e.held = !e.inTx; e.held {
-			return e.add(out, hold, toHold)
+			return e.add(out, e.hold(), toHold)
 		}
 		out = e.add(out, query("BEGIN"), toNode) // which does nothing within the guest's transaction
 	}
@@ -236,7 +248,7 @@ func (e *escort) payCommit(out []byte) []byte {
 		return out
 	}
 	e.owed, e.began, e.held = false, true, true
-	return e.add(e.add(out, query("COMMIT"), toCommit), hold, toHold)
+	return e.add(e.add(out, query("COMMIT"), toCommit), e.hold(), toHold)
 }
 
 // inbound takes bytes from the server, and returns those for the guest in their place. With owed, outbound has something to send.

@@ -48,6 +48,7 @@ func (p *pooler) study(routines []routine) {
 	var alwaysOpaque, alwaysNative bool
 	p.opaque, alwaysOpaque = withCallers(routines, func(r routine) bool { return sqltext.RunsData(r.body) })
 	p.native, alwaysNative = withCallers(routines, func(r routine) bool { return r.native })
+	p.listening, p.anyListens = withCallers(routines, func(r routine) bool { return sqltext.TracesOf(r.body).Listens })
 	p.habits.learn(sqltext.Traces{Any: alwaysOpaque || alwaysNative})
 	p.unnamed = alwaysOpaque
 	for _, r := range routines {

@@ -51,6 +51,8 @@ type pooler struct {
 	unnamed             bool   // one of them computes a setting's name, or they cannot be read
 	// The opaque ones lead to a statement that is data, and the native ones to code in C.
 	opaque, native routineNames
+	listening      routineNames // lead to a LISTEN
+	anyListens     bool         // and a statement need not name one
 }
 
 const (
@@ -103,11 +105,12 @@ func lastRow(ctx context.Context, conn *pgconn.PgConn, text string, columns int)
 
 // loanTraces are what one loan may have left in a pooler's session.
 type loanTraces struct {
-	begun    bool
-	any      bool
-	settings bool
-	unknown  bool     // the baseline does not cover them
-	names    []string // the made-up ones that it does
+	begun     bool
+	any       bool
+	settings  bool
+	unknown   bool     // the baseline does not cover them
+	names     []string // the made-up ones that it does
+	mayListen bool
 	// The baseline is the server's process, and statements that bring its settings back.
 	process, undo string
 }
@@ -154,6 +157,7 @@ func (t *loanTraces) read(s *session, text string, whole bool) {
 	}
 	isNew := func(name string) bool { return !slices.Contains(t.names, name) }
 	unseen := !whole || s.pooler.hidesTraces(text)
+	t.mayListen = t.mayListen || unseen || s.pooler.unnamed || s.pooler.anyListens || s.pooler.listening.areIn(text) || found.Listens
 	t.any = t.any || found.Any || unseen || s.pooler.native.areIn(text)
 	t.unknown = t.unknown || found.Unnamed || unseen || slices.ContainsFunc(found.Names, isNew)
 }
