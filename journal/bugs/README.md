@@ -748,3 +748,6 @@ Models found these at a219218a, each testing one part from outside.
 - [J1741](bug-j1741-idle-callees-keep-free-room.md): one stream on a replaced instance keeps free room for idle callees, so another function's `scale` fails
 - [J1742](bug-j1742-lagging-callee-is-shut-off.md): a node that stops with an open stream keeps a callee that other nodes cannot reach, and its caller's buffer is lost
 - [J1743](bug-j1743-stalled-planner-cuts-streams.md): a planner's short stall during a release cuts other nodes' streams, within their grace
+- [J1800](bug-j1800-release-takes-no-room-from-a-lower-priority.md): a release stops a higher priority's only replica first, while a lower priority keeps all other room
+- [J1801](bug-j1801-lower-priority-ends-a-canary.md): a lower priority's demand ends a higher priority's canary, which then gets no traffic
+- [J1802](bug-j1802-callers-scale-in-cuts-an-equals-stream.md): in a full cluster, a caller's scale-in cuts an unrelated function's stream at once

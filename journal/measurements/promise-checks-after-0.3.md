@@ -246,3 +246,40 @@ J1740 to J1743 came from chosen cases, and their pages have their runs. These ot
 - A caller's flush after `--drain-timeout`, straight to a callee with a quota of 1, on its own node or on another that stops with it.
 - A higher priority's streams on retired instances, under a lower priority's load in a full cluster.
 - Streams that are open before a second release at a full quota.
+
+## Seeds from 180001, at 191e63c5
+
+A model ran these on six cores, some beside other clusters. Random faults lasted 90 s. No scenario that was run had to be adapted. The copy adds
+the loss of a whole site, two stops or drains at once, and downloads of up to 19 s. Its judge has the wide excuse for cut streams.
+
+| Scenario | Seed | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|---|
+| `faults` | 180001 | 45,456 | 26 | 124 | Held |
+| `shop` | 180001 | 15,450 | 25 | 133 | Held |
+| `shop-lost-sites` | 180002 | 14,960 | 22 | 141 | Held |
+| `shop-pair-stops` | 180003 | 13,238 | 29 | 182 | Held |
+| `shop-long-drains` | 180004 | 15,471 | 13 | 159 | Held |
+| `drains` | 180005 | 7,813 | 10 | 9 | Held |
+| `strand` | 180005 | 11,201 | 3 | 6 | Held |
+| `fence` | 180005 | 23,814 | 8 | 5 | Held |
+| `churn` | 180006 | 25,880 | 22 | 111 | Held |
+| `shop-long-calm` | 180007 | 15,356 | 7, all in the set-up | 152 | Failed: 7 of 416 streams lost their grace |
+| `etcd` | 180008 | 20,148 | 3 | 11 | Held |
+| `release` | 180008 | 16,612 | 1 | 13 | Held |
+| `sites` | 180008 | 3,694 | 7 | 8 | Held |
+
+All seven streams were of `mid` or through it, during or just after a release of 38 s at a quota of 5. Four were cut at its end, which fits
+J1507. The other three have no `work_cut_off` event, and no instance of `mid` ended within 0.5 s of them. One was 0.2 s old, on the new revision.
+They were not traced, and the seed was not run again.
+
+J1800 to J1802 came from chosen cases, and their pages have their runs. A drain of a higher priority's only replica held, once, beside a
+lower priority that filled all room and took 5 s to stop.
+
+### Leads
+
+- In seed 180007, with no fault on, a scale-out was reported as failed after 20 s, and again 5 s later because "its planner, n2, stopped or was cut off".
+- A caller with a quota of 9 had all its buyers at one of three sites, and `stream_grace: 5m`. Two instances with their rights stayed out of service, and 6% to 8%
+  of buyers were refused, in 2 of 2 runs on swamped cores. Without `calls`, 0.5% were. On quiet cores, at a lower rate of longer requests, none was.
+- With no streams and starts of 2 s, such a caller ended 33 replicas under a steady load and lost 13%, against 4 and 3% without `calls`. On quiet
+  cores it ended none in 30 s, and a219218a ended 21. K21's recalls may be the cause of both.
+- Not tried: `node drain` where minimums fill all other room, and the fixes of K30, K38, J1520, J1521, J1524, J1740 and J1742 by chosen cases.
