@@ -21,5 +21,6 @@ failure. No fix is possible: under `strace`, Python's server made the same calls
 `shutdown`, `close`) for a handler that raised and for one that had finished, and went on serving. To fail the first is to fail every
 answer with no length.
 
-A process forked for one request is missed if it dies before its head is read. Before Linux 6.15, so is a worker that its
+A process forked for one request is missed if it exits as after a whole answer. It can also be missed if it is the
+first, if it is forked only once the request has been read, or if its server has twice in a row been too slow to fork. Before Linux 6.15, so is a worker that its
 parent has collected already.

@@ -97,3 +97,35 @@ func TestHalfAnAnswerOfAHandlerThatGivesUpIsNotPassedOn(t *testing.T) {
 		bug.Errorf("it looked whole")
 	}
 }
+
+// Its children exit with its argument after a whole answer. None is collected, so that any kernel tells how it ended.
+const serverThatForks = `import os, socket, sys, time
+port = socket.create_server(("127.0.0.1", 8080))
+while True:
+    conn = port.accept()[0]
+    if os.fork() == 0:
+        request = conn.recv(65536)
+        conn.sendall(b"HTTP/1.0 200 OK\r\n\r\nrow")
+        if b"/slowly" in request: time.sleep(0.2)
+        if b"/killed" in request: os.kill(os.getpid(), 9)
+        os._exit(3 if b"/fails" in request else int(sys.argv[1]))
+    conn.close()`
+
+func TestHalfAnAnswerOfAProcessThatWasForkedForItIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	for _, usualStatus := range []string{"0", "1"} {
+		fn, artifact := processtest.Unruly(t)
+		fn.Command = []string{"/usr/bin/python3", "-c", serverThatForks, usualStatus}
+		s := packaged(t, fn, artifact)
+		in := s.replica(s.whole())
+		for _, uri := range []string{"/", "/slowly/fails", "/fails", "/killed", "/slowly", "/"} {
+			answer, err := tryExchange(t.Context(), in, getting(uri))
+			if err == nil {
+				_, err = answer.Rest()
+			}
+			if whole := uri == "/" || uri == "/slowly"; whole && err != nil || !whole && !errors.Is(err, runtime.ErrBadResponse) {
+				t.Errorf("where children exit with %s, %s ended with %v", usualStatus, uri, err)
+			}
+		}
+	}
+}
