@@ -29,7 +29,7 @@ func (l *loop) syncCopySearch(f *function, refused uint64) {
 	default:
 	}
 	wanted := s.unreachable || refused != s.refused || l.scaleOuts.open(f.name)
-	if f.rules.HasCopy() || f.rules.Outlook().FleetReady > 0 {
+	if f.rules.HasCopy() || !f.rules.Outlook().NoneReady {
 		*s = copySearch{refused: refused}
 	} else if wanted && s.result == nil && time.Now().After(s.next) {
 		result, stored, id := make(chan bool, 1), f.record.Stored, f.main.id

@@ -70,7 +70,6 @@ func (p poolPort) source(from *rules.Source) *dispatch.Source {
 }
 
 func (p poolPort) Advise(order *plan.Order) {
-	p.pool.SetRunsInFleet(order.Outlook.FleetReady > 0)
 	p.pool.SetFleet(order.Outlook)
 	p.pool.SetStay(order.Stay)
 	p.pool.SetAllowance(order.Allowance)

@@ -194,7 +194,9 @@ type Outlook struct {
 	Floor      int    // this site's part of the hold or the minimum
 	HoldOrder  int64  // of the hold that the lead was working to
 	Placement  uint32 `cbor:",omitempty"` // of that hold, by which FleetReady is counted
-	FleetReady int
+	FleetReady int    // may be too few, so only NoneReady says that there are none
+	// NoneReady says that no node within reach has a ready instance. It is false while the lead cannot tell.
+	NoneReady bool `cbor:",omitempty"`
 	// Unconfirmed are those of FleetReady whose nodes have not reported since
 	// they heard of that hold. They may have died before it was asked for.
 	Unconfirmed int `cbor:",omitempty"`
@@ -235,6 +237,9 @@ type Outlook struct {
 	Refusal string `cbor:",omitempty"`
 	Service time.Duration
 }
+
+// Running is the instances that are known to be ready, whichever nodes a hold names.
+func (o Outlook) Running() int { return max(o.FleetReady, o.Lasting) }
 
 // Short reports whether fewer instances are ready than are wanted.
 func (o Outlook) Short() bool { return min(o.FleetReady, o.Lasting) < o.FleetWanted }
@@ -329,6 +334,8 @@ type SiteSummary struct {
 	Free       int `cbor:",omitempty"` // lanes
 	Unused     int `cbor:",omitempty"` // see route.Site
 
+	// Uncounted says that Ready, Lasting and Kept leave out instances, because the planner was held up and cannot vouch for them.
+	Uncounted bool `cbor:",omitempty"`
 	// Elsewhere are ready too, but left out of Ready by a hold that names other nodes.
 	Elsewhere int  `cbor:",omitempty"`
 	Pins      Pins `cbor:",omitempty"`

@@ -40,7 +40,7 @@ func (c *Claims) Check(now time.Duration, fn *Function, hold Hold, o Outlook, st
 	}{
 		{"its min or its schedule asks for", min(fn.Min, fn.Quota), o.Lasting},
 		{"a scale request holds", min(hold.Instances, fn.Quota), o.FleetReady + o.Uneven},
-		{"its requests need", min(o.Busy, fn.Quota), max(o.FleetReady, o.Lasting)},
+		{"its requests need", min(o.Busy, fn.Quota), o.Running()},
 	} {
 		if lasts(claim.name, claim.has < claim.wanted) {
 			unmet = Unmet{fmt.Sprintf("has only %d ready of the %d instances that %s", claim.has, claim.wanted, claim.name), claim.wanted}

@@ -142,7 +142,7 @@ func (p poolPort) SetSources(sources rules.Sources) {
 }
 
 func (p poolPort) Advise(order *plan.Order) {
-	p.core.Sizer.Allowance, p.core.RunsInFleet = order.Allowance, order.Outlook.FleetReady > 0
+	p.core.Sizer.Allowance = order.Allowance
 	p.core.Stay, p.core.Fleet = order.Stay, order.Outlook
 	p.core.SetAllotment(order.Allotment)
 }

@@ -22,6 +22,7 @@ type function struct {
 	reach          rightsInReach
 	surplusSince   time.Duration // or since some was last ordered destroyed; zero without a surplus
 	servableAt     time.Duration
+	readyAt        time.Duration // when an instance last was, or may have been
 	floorTotal     int
 	floorMetAt     time.Duration // or when floorTotal was set
 	awaitingSince  time.Duration // the floor has been short, with images on their way
@@ -73,16 +74,16 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 	f := p.states[fn.Name]
 	if f == nil || f.snapshot != fn.Snapshot {
 		reach := rightsInReach{fn.Minted, now} // a new lead cannot tell since when any are missing
-		servableAt := now
+		servableAt, readyAt := now, now
 		if f != nil {
-			reach, servableAt = f.reach, f.servableAt
+			reach, servableAt, readyAt = f.reach, f.servableAt, f.readyAt
 		}
 		f = &function{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{},
-			standbyImports: map[string]string{}, reach: reach, servableAt: servableAt}
+			standbyImports: map[string]string{}, reach: reach, servableAt: servableAt, readyAt: readyAt}
 		p.states[fn.Name] = f
 	}
 	f.visits.CatchUp(now, p.steppedAt,
-		&f.servableAt, &f.floorMetAt, &f.awaitingSince, &f.minimumMetAt, &f.rightsSufficedAt, &f.unservedSince, &f.reach.at)
+		&f.servableAt, &f.readyAt, &f.floorMetAt, &f.awaitingSince, &f.minimumMetAt, &f.rightsSufficedAt, &f.unservedSince, &f.reach.at)
 	c := &census{Input: in, policy: p.policy, function: f, fn: fn}
 	var service, calmService plan.MeanService
 	for i, site := range in.Sites {
@@ -108,7 +109,23 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 	c.outlook.Service, c.calmService = service.Mean(), calmService.Mean()
 	c.outlook.Awaiting = f.reach.fellLately(now, c.outlook.FleetHeld, fn.Minted) || slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Checking })
 	c.noteServable()
+	c.noteReady()
 	return c
+}
+
+// inDoubt says that the lead or a planner was held up, so that the counts of ready instances prove nothing.
+func (c *census) inDoubt() bool {
+	return c.Doubtful || slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Uncounted })
+}
+
+// noteReady goes by the rights to tell whether the count is whole, since each instance has one.
+// Nodes that are missing from it get the time to find another planner, and that planner another lead.
+func (c *census) noteReady() {
+	if c.inDoubt() || slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Ready+s.Elsewhere > 0 }) {
+		c.readyAt = c.Now
+		return
+	}
+	c.outlook.NoneReady = c.outlook.FleetHeld >= c.fn.Minted || c.Now > c.readyAt+2*tuning.MissedWithin
 }
 
 // noteServable waits out the time in which a site may be missing from the count,

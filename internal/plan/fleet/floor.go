@@ -159,7 +159,7 @@ func (c *census) planKeeps(hold plan.Hold) {
 	if named {
 		total = min(c.fn.Min, c.fn.Quota)
 	}
-	if total == 0 || c.Doubtful || c.outlook.Unconfirmed > 0 {
+	if total == 0 || c.inDoubt() || c.outlook.Unconfirmed > 0 {
 		return
 	}
 	stocks := make([]share.Stock, len(c.counted))

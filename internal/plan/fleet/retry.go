@@ -10,12 +10,12 @@ import (
 // It may only be slow, so that happens once until an instance is ready, and the next start gets all its time.
 func (c *census) planRetry() {
 	o := c.outlook
-	if o.FleetReady+o.Lasting > 0 {
+	if o.Running() > 0 {
 		c.retriedAt = 0
 		return
 	}
 	at := slices.IndexFunc(c.counted, func(s *counted) bool { return s.Overdue > 0 })
-	if at < 0 || o.Overdue < o.FleetHeld || c.Doubtful || !slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Entry.Active() }) {
+	if at < 0 || o.Overdue < o.FleetHeld || !o.NoneReady || !slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Entry.Active() }) {
 		return
 	}
 	if c.retriedAt == 0 {

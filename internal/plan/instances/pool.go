@@ -57,13 +57,12 @@ type Pool struct {
 	host Host
 
 	// Settings.
-	Sizer       pool.Sizer
-	Purse       quota.Purse
-	Ceiling     *int // limits the instances beyond what room does; nil is no limit
-	Startable   int  // as in route.Table
-	RunsInFleet bool // some node has a ready instance
-	Fleet       plan.Outlook
-	Stay        bool // as in pool.Mix
+	Sizer     pool.Sizer
+	Purse     quota.Purse
+	Ceiling   *int // limits the instances beyond what room does; nil is no limit
+	Startable int  // as in route.Table
+	Fleet     plan.Outlook
+	Stay      bool // as in pool.Mix
 
 	source   *Source
 	canary   *Source // the second revision of a split, if it has a share and is whole here
@@ -246,7 +245,7 @@ func (p *Pool) takeRoom() bool { return p.host.ChangeRoom(&p.room, p.room.Plus(1
 func (p *Pool) WantsSpare() bool {
 	s := p.source
 	return s != nil && s.CostlyForks && s.Whole && !s.Cold && p.Sizer.Automatic && p.canary == nil && p.overdue == 0 && !p.host.Closed() &&
-		pool.KeepsSpare(p.ready, p.starting, p.RunsInFleet, p.host.Now()-p.lastFork) && len(p.all) < p.Allowed()
+		pool.KeepsSpare(p.ready, p.starting, p.Fleet.Running() > 0, p.host.Now()-p.lastFork) && len(p.all) < p.Allowed()
 }
 
 // BeginGift sets rights aside: unused ones, or with recall any that no held total needs, whose instances then retire.

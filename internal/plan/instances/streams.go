@@ -56,7 +56,9 @@ func (in *Instance) awaitsStreams() bool {
 }
 
 // owesGrace says that the instance is sound, and that the function is not down for want of its place.
-func (p *Pool) owesGrace(in *Instance) bool { return p.RunsInFleet && in.Cause != Faulty }
+func (p *Pool) owesGrace(in *Instance) bool { return !p.down() && in.Cause != Faulty }
+
+func (p *Pool) down() bool { return p.Fleet.NoneReady && p.ready == 0 }
 
 // yieldStreams cuts those of retired instances short, for as many as have room that a higher priority or a minimum needs.
 func (p *Pool) yieldStreams() {
@@ -92,9 +94,8 @@ func (p *Pool) hurryStreams(want int) {
 
 // freeARight cuts one instance's streams short, if the function is down because all its rights wait on draining nodes.
 func (p *Pool) freeARight() {
-	down := p.Fleet.FleetReady+p.Fleet.Lasting == 0 && p.Fleet.Short()
 	leaving := func(in *Instance) bool { return !in.awaitsStreams() }
-	if down && len(p.all) > 0 && max(len(p.all), p.Fleet.Departing) >= p.Fleet.FleetHeld && !slices.ContainsFunc(p.all, leaving) {
+	if p.down() && p.Fleet.Short() && len(p.all) > 0 && max(len(p.all), p.Fleet.Departing) >= p.Fleet.FleetHeld && !slices.ContainsFunc(p.all, leaving) {
 		slices.MinFunc(p.all, bySoonestEnd).Process.CutStreamsShort()
 	}
 }

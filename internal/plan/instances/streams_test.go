@@ -52,7 +52,7 @@ func TestStreamsLoseTheirGraceOnlyToAFailureOrAnOutage(t *testing.T) {
 	} {
 		host := &fakeHost{}
 		p := New(host, true, time.Second)
-		host.pool, p.RunsInFleet, p.Sizer.Target = p, c.runsInFleet, 1
+		host.pool, p.Fleet.NoneReady, p.Sizer.Target = p, !c.runsInFleet, 1
 		p.Purse.Sync([]quota.Parcel{{ID: "only", Count: 1}})
 		p.SetSource("s", &Source{Snapshot: "s", Whole: true, Lanes: 1, Deadline: time.Second})
 		p.Reconcile()
@@ -71,7 +71,7 @@ func TestStreamsAtADrainDoNotKeepAFunctionsOnlyRight(t *testing.T) {
 	for rights, wantCut := range map[int]bool{1: true, 2: false} {
 		p, in := poolOfOne(1)
 		in.Streams.Opened()
-		p.Fleet = plan.Outlook{FleetHeld: rights, FleetWanted: 1}
+		p.Fleet = plan.Outlook{NoneReady: true, FleetHeld: rights, FleetWanted: 1}
 		p.Dismiss("the node is draining")
 		if cut := in.Process.(*pipeliningProcess).cut; cut != wantCut {
 			t.Errorf("with %d rights in the fleet, cut short is %v", rights, cut)
@@ -82,7 +82,7 @@ func TestStreamsAtADrainDoNotKeepAFunctionsOnlyRight(t *testing.T) {
 func TestStreamsOnTwoDrainingNodesDoNotKeepAllRights(t *testing.T) {
 	p, in := poolOfOne(1)
 	in.Streams.Opened()
-	p.Fleet = plan.Outlook{FleetHeld: 2, Departing: 2, FleetWanted: 2}
+	p.Fleet = plan.Outlook{NoneReady: true, FleetHeld: 2, Departing: 2, FleetWanted: 2}
 	if p.Dismiss("the node is draining"); !in.Process.(*pipeliningProcess).cut {
 		t.Error("the stream keeps its right")
 	}

@@ -146,7 +146,7 @@ func (s *survey) makeClaim(r rivals) {
 	s.claim = allot.Claim{
 		Priority: s.fn.Priority, Min: max(s.plan.Min, s.plan.Due), Held: o.Floor, Places: make([]allot.Place, len(s.Nodes)),
 		// The lead gives a function that runs nowhere a floor in a single site, so that no two sites take a last instance for it.
-		RunsNowhere: o.FleetReady == 0 && o.Floor > 0, RunsElsewhere: o.Lasting > 1,
+		RunsNowhere: o.NoneReady && o.Floor > 0, RunsElsewhere: o.Lasting > 1,
 		Slow: s.Now < s.claims.slowUntil, Cornered: s.plan.Cornered,
 	}
 	c, minimum := &s.claim, s.divideMinimum()
@@ -252,7 +252,7 @@ func (s *survey) foreseeNeed(endTime time.Duration) float64 {
 func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bool) {
 	o, prospect := s.plan.Outlook, &s.claim
 	// The lead gives a site no more of a floor than it has room for, so that room must show first.
-	prospect.RunsNowhere = o.FleetReady == 0
+	prospect.RunsNowhere = o.NoneReady
 	if short := min(max(s.fn.Min, s.fn.Due), s.fn.Quota) - o.Lasting; short > 0 {
 		prospect.Min = max(prospect.Min, s.total((*surveyed).lasting)+short)
 	}

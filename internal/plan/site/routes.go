@@ -27,7 +27,7 @@ func (s *survey) routes() *route.Table {
 		t.NextInstance = s.nextInstance()
 	}
 	t.SlowRequests = s.service > pool.SlowRequest || slices.ContainsFunc(s.members, (*surveyed).heldBySlowRequests)
-	full := s.plan.Outlook.FleetReady >= s.plan.Outlook.FleetHeld
+	full := s.plan.Outlook.Running() >= s.plan.Outlook.FleetHeld
 	for _, other := range t.Sites {
 		unused := max(0, other.Unused-keptForOthers*len(other.Nodes)*btoi(full))
 		t.Startable += unused * btoi(slowRequests && s.policy.Automatic())
@@ -74,7 +74,7 @@ func (n *surveyed) heldBySlowRequests() bool {
 // For slow requests, one that another site starts will do.
 func (s *survey) nextInstance() (next time.Duration) {
 	o, room := s.plan.Outlook, s.total(func(n *surveyed) int { return max(0, n.room-n.Ready) })
-	if s.policy.Automatic() && !s.coresFull && (room > 0 || s.claimed > 0 && o.FleetReady < o.FleetRoom) && o.FleetReady < o.FleetHeld {
+	if s.policy.Automatic() && !s.coresFull && (room > 0 || s.claimed > 0 && o.Running() < o.FleetRoom) && o.Running() < o.FleetHeld {
 		next = tuning.ReactionTime + s.startTime
 	}
 	for _, n := range s.members {

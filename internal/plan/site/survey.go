@@ -338,6 +338,7 @@ func (s *survey) summary() plan.SiteSummary {
 	sum.Unused = max(0, int(tuning.SlowStartFill*float64(usable)-max(s.claimed, s.presentLoad())))
 	if s.Doubtful {
 		sum.Ready, sum.Lasting, sum.Kept, sum.Unconfirmed = 0, 0, 0, 0 // nobody may be told of instances that have died since
+		sum.Uncounted = sum.Live > 0
 	}
 	streams := s.streams()
 	idlest := func(n *surveyed) int {

@@ -9,7 +9,6 @@ import (
 
 func TestReleaseAtAFullQuotaEndsInTimeWhateverTheStreamsGrace(t *testing.T) {
 	inHall(t, hall{}, 1, 1, func(t *testing.T, h *hall) {
-		h.pool.SetRunsInFleet(true)
 		patient, last := serverSource("room", 2), serverSource("room", 3)
 		patient.Function.StreamGrace = 10 * time.Minute
 		for _, next := range []*Source{patient, last} {

@@ -30,13 +30,6 @@ type spare struct {
 
 var errSpareDropped = errors.New("the spare is not wanted any more")
 
-// SetRunsInFleet says whether any node has a ready instance. It takes effect with the next SetTarget or SetSource.
-func (p *Pool) SetRunsInFleet(runs bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.rules.RunsInFleet = runs
-}
-
 // tendSpare makes a spare or gives it up, with mu held.
 func (p *Pool) tendSpare() {
 	if !p.node.Spares {

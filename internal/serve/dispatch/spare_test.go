@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/image/imagetest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/telemetry/event"
@@ -161,10 +162,9 @@ func TestIdleHolderKeepsASpareOnlyWhileTheFunctionRunsAndPinsNoImage(t *testing.
 		f.setRights(p, 1)
 		p.SetSource(snapshot.ID{1}, serverSource("shop", 1))
 		for i, step := range []struct {
-			runs          bool
-			ready, spares int
-		}{{false, 0, 0}, {true, 0, 1}, {false, 0, 0}, {true, 0, 1}, {true, 1, 0}} {
-			p.SetRunsInFleet(step.runs)
+			inFleet, ready, spares int
+		}{{0, 0, 0}, {1, 0, 1}, {0, 0, 0}, {1, 0, 1}, {1, 1, 0}} {
+			p.SetFleet(plan.Outlook{FleetReady: step.inFleet})
 			p.SetTarget(step.ready)
 			time.Sleep(time.Second)
 			expectCounts(t, fmt.Sprint("after step ", i), p, step.ready, step.spares)
