@@ -109,6 +109,8 @@ type Local struct {
 	Leaving  int `cbor:",omitempty"` // of those, set aside for a gift
 	Limit    int // instances that usable rights and room allow
 	Capacity int // instances that it has or can have at once
+	// Of Live, Streaming are retired and wait for their streams. Stopping are the other retired ones that have not ended at once.
+	Streaming, Stopping int `cbor:",omitempty"`
 	// Stalled says that a start is overdue, or has just been given up for that. Overdue are those of Live not to count on.
 	Stalled bool `cbor:",omitempty"`
 	Overdue int  `cbor:",omitempty"`

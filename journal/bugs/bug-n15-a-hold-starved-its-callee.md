@@ -8,13 +8,13 @@ checkouts failed.
 **Cause.** A callee is only its caller's equal, and equals take nothing from holds.
 
 **Fix.** Between a caller and its callees only requests count. A callee that no other site has room for takes its callers' idle held
-instances, and they cannot take that room back. Instances that are ready for a `min` or a window stay, as is promised.
+instances, and they cannot take that room back.
 
 **Tests.** `TestCalleeTakesTheRoomOfItsCallersIdleHold`.
 
 **Cost.** A held total dips by what its callees need, if the fleet is full.
 
-Open for a caller's `min` or window that has filled all room before the first call comes. `--room` is a bound, and the ready
-instances of a `min` are promised to stay, so no place is left that the callee may take. Letting it take one was built, and withdrawn
-for that promise. Keeping a place empty would break the same promise, also where the callee is never called. Give the callee a `min`
-too. `TestCalleeRunsThoughItsCallersMinFillsTheRoom` is the expected failure.
+**A caller's `min` or window** that filled all room still lost every checkout, for good. Two promises met there: a `min` keeps its ready
+instances, and a call gets its callee started. Taking one was first built and withdrawn for the former. But those instances could answer nothing,
+so a callee that runs nowhere, and has no other way to a place in any site, now borrows one of them. The caller keeps one at least.
+`TestCalleeRunsThoughItsCallersMinFillsTheRoom` shows it. The `min` is then short by one for each callee and site at most, which `status` reports.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // stream opens one that lasts until the stop is opened, and returns a function that reads it to its end.
@@ -51,4 +53,27 @@ func TestStreamKeepsItsGraceThoughThePlannerStalls(t *testing.T) {
 	end.open()
 	must(t, finish())
 	must(t, await(t, "the scale request", scaled))
+}
+
+func TestLastCallFindsRoomBesideBusyInstancesOnAllTheRest(t *testing.T) {
+	t.Parallel()
+	s, bug := newShop(t, "node", []int{2}, "--room=1"), testenv.KnownBug(t, "J1573")
+	receipts, work := s.newStop("receipts"), s.newStop("work")
+	checkout, filler := s.function("checkout", "ledger"), s.function("filler")
+	receipts.open()
+	checkout.Grace, checkout.Env["AT_END"], filler.Priority = 5*time.Second, "to=ledger&last="+receipts.url, 1
+	for _, fn := range []manifest.Function{checkout, filler, s.function("ledger")} { // last, or the checkout's trial would start it
+		s.deploy(fn)
+	}
+	s.place("filler", "s0-n0")
+	s.place("checkout", "s0-n1")
+	answered := make(chan *link, 1)
+	go func() { answered <- s.ask("filler", "last="+work.url, nil) }()
+	await(t, "the filler's request", work.arrived)
+	before := len(receipts.arrived)
+	if s.place("filler", "s0-n0", "s0-n1"); len(receipts.arrived) == before {
+		bug.Errorf("it did not arrive")
+	}
+	work.open()
+	s.expect(await(t, "the filler's answer", answered), "filler")
 }

@@ -298,7 +298,7 @@ func TestCalleeOutlastsACallerWhoseReleaseHasDroppedIt(t *testing.T) {
 
 func TestLastCallFindsRoomBesideAHoldOnAllTheRest(t *testing.T) {
 	t.Parallel()
-	s, bug := newShop(t, "node", []int{2}, "--room=1"), testenv.KnownBug(t, "J1573")
+	s := newShop(t, "node", []int{2}, "--room=1")
 	receipts, checkout, filler := s.newStop("receipts"), s.function("checkout", "ledger"), s.function("filler")
 	receipts.open()
 	checkout.Grace, checkout.Env["AT_END"], filler.Priority = 5*time.Second, "to=ledger&last="+receipts.url, 1
@@ -309,13 +309,13 @@ func TestLastCallFindsRoomBesideAHoldOnAllTheRest(t *testing.T) {
 	s.place("checkout", "s0-n1")
 	before := len(receipts.arrived)
 	if s.place("filler", "s0-n0", "s0-n1"); len(receipts.arrived) == before {
-		bug.Errorf("it did not arrive")
+		t.Error("it did not arrive")
 	}
 }
 
 func TestStreamOnAReplacedCallerKeepsNoRoomForAnIdleCallee(t *testing.T) {
 	t.Parallel()
-	s, bug := newShop(t, "go", []int{2}, "--room=2"), testenv.KnownBug(t, "J1741")
+	s := newShop(t, "go", []int{2}, "--room=2")
 	checkout := s.function("checkout", "ledger")
 	checkout.StreamGrace, checkout.Timeout, checkout.IdleTimeout = 5*time.Minute, 5*time.Minute, 5*time.Minute
 	s.deploy(checkout)
@@ -331,6 +331,6 @@ func TestStreamOnAReplacedCallerKeepsNoRoomForAnIdleCallee(t *testing.T) {
 	if must(t, err); result.Ready == 0 {
 		t.Fatal(result)
 	} else if result.Ready < 2 {
-		bug.Errorf("with two places free: %v", result)
+		t.Errorf("with two places free: %v", result)
 	}
 }

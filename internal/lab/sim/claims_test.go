@@ -232,17 +232,23 @@ func TestChainOverDistantSitesRecoversFromALostSite(t *testing.T) {
 
 func TestCalleeRunsThoughItsCallersMinFillsTheRoom(t *testing.T) {
 	t.Parallel()
-	bug, w := testenv.KnownBug(t, "N15"), market{sites: "[2]", room: 3, seconds: 25, functions: []stall{
-		{name: "checkout", calls: "pricing", quota: 12, serviceMS: 20, rps: 10},
-		{name: "pricing", quota: 12, serviceMS: 5},
-	}}.world(t)
-	w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 8 * time.Second}, {At: 9 * time.Second, Rate: 10}, {At: 25 * time.Second, Rate: 10}}
-	w.minimums = map[string]int{"checkout": 6}
-	if w.mustPlay(t); readyInFleet(w.functions[0]) != 6 {
-		t.Fatal("the min is not met")
-	}
-	if lost := w.report().Functions["checkout"].LostPct; lost > 0 {
-		bug.Errorf("%.0f%% of the checkouts are lost", lost)
+	for _, sites := range []string{"[4]", "[2, 2]"} {
+		for _, replicas := range []bool{false, true} {
+			w := market{sites: sites, room: 3, seconds: 25, replicas: replicas, functions: []stall{
+				{name: "checkout", calls: "pricing", quota: 24, serviceMS: 20, rps: 10},
+				{name: "pricing", calls: "tax", quota: 12, serviceMS: 5},
+				{name: "tax", quota: 12, serviceMS: 5},
+			}}.world(t)
+			w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 8 * time.Second}, {At: 9 * time.Second, Rate: 10}, {At: 25 * time.Second, Rate: 10}}
+			w.minimums = map[string]int{"checkout": 12}
+			before, after := 0, 0
+			w.atSecond(7, func() { before = readyInFleet(w.functions[0]) })
+			w.atSecond(24, func() { after = readyInFleet(w.functions[0]) })
+			w.mustPlay(t)
+			if lost := w.report().Functions["checkout"].LostPct; before != 12 || lost > 0 || after < 12-2*len(w.sites) {
+				t.Errorf("in %s, as replicas %v: the min went from %d to %d, and %.0f%% are lost", sites, replicas, before, after, lost)
+			}
+		}
 	}
 }
 

@@ -27,12 +27,17 @@ type Claim struct {
 
 	// Awaited says that a caller's instance is ending, and may need one of this function's to finish its work.
 	Awaited bool
+	// LastCalls says that such an instance has been retired, so that a call which fails may never be made again.
+	LastCalls bool
+	// Down says that no site has a ready instance.
+	Down bool
 
 	Slow bool // to end its instances
 
 	Places []Place // for each node
 
-	total int
+	total   int
+	borrows lenders // see Site.borrow
 }
 
 // A Place is a function's part of one node.
@@ -40,6 +45,7 @@ type Place struct {
 	Allotted  int  // begins as the instances that it has there
 	Meanwhile int  // what it may have until Slow claims have made way
 	Outranked bool // a higher priority or a minimum has taken some
+	Lent      bool // a callee has borrowed one
 
 	Lasting   int // of those, the ones that are ready and have not been told to end
 	Min, Held int // of those, the ones that make up the claim's
@@ -58,6 +64,9 @@ func (p *Place) bytes(instances int) int64 {
 
 // Total is what has been allotted, on nodes that may go on running the function.
 func (c *Claim) Total() int { return c.total }
+
+// Stranded reports whether the function's calls wait for its first instance, which only this site can give it.
+func (c *Claim) Stranded() bool { return c.Demand > 0 && c.Down && c.Cornered }
 
 // Free is what no function has of a node.
 type Free struct {
@@ -93,7 +102,7 @@ func Divide(free []Free, claims []*Claim) *Site {
 	s := &Site{Free: free, holders: make([][]*Claim, len(free))}
 	claims = slices.SortedStableFunc(slices.Values(claims), func(a, b *Claim) int { return cmp.Compare(b.Priority, a.Priority) })
 	for _, c := range claims {
-		c.total = 0
+		c.total, c.borrows = 0, nobody
 		for node, p := range c.Places {
 			c.total += min(p.Allotted, p.Most)
 			if p.Allotted > 0 {
@@ -129,6 +138,9 @@ func (s *Site) meet(claims []*Claim) {
 		if c.Awaited && c.total == 0 {
 			s.grow(c, Minimum)
 		}
+		if c.LastCalls && c.Awaited {
+			s.borrow(c, Minimum, strangers)
+		}
 	}
 	for _, equals := range byPriority(claims) {
 		s.raise(equals, Minimum)
@@ -141,9 +153,27 @@ func (s *Site) meet(claims []*Claim) {
 		s.raise(equals, Forecast)
 		s.raise(equals, Headroom)
 	}
+	for _, c := range claims {
+		s.borrow(c, Demand, strangers|callers)
+	}
 	for _, equals := range byPriority(claims) {
 		s.raise(equals, Reserve)
 	}
+}
+
+// borrow is the last resort of a function whose calls wait, and that has no instance and no other way to one in any site.
+func (s *Site) borrow(c *Claim, kind Kind, from lenders) {
+	if c.total > 0 || !c.Stranded() {
+		return
+	}
+	c.borrows = nobody
+	for node := range s.Free {
+		if _, ok := s.victims(c.bid(1, kind), node); ok {
+			return // it only waits for its image or a right
+		}
+	}
+	c.borrows = from
+	s.grow(c, kind)
 }
 
 func byPriority(sorted []*Claim) (groups [][]*Claim) {
@@ -235,6 +265,7 @@ func (s *Site) take(b bid, qualifies func(node int) bool) bool {
 	}
 	for _, v := range ended {
 		s.add(v.Claim, best, -1)
+		v.Places[best].Lent = v.Places[best].Lent || b.borrows != nobody
 		if b.Priority > v.Priority || b.kind == Minimum {
 			v.Places[best].Outranked = true
 		}

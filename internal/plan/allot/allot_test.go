@@ -223,3 +223,23 @@ func TestCalleeOfAnEndingCallerKeepsOneInstancesRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestStrandedCalleeBorrowsFromAStrangersMinimumOnlyForLastCalls(t *testing.T) {
+	for name, change := range map[string]func(callee, stranger *Claim){
+		"":                        func(_, _ *Claim) {},
+		"no caller is stopping":   func(callee, _ *Claim) { callee.LastCalls = false },
+		"no call waits":           func(callee, _ *Claim) { callee.Demand = 0 },
+		"it runs in another site": func(callee, _ *Claim) { callee.Down = false },
+		"another site has room":   func(callee, _ *Claim) { callee.Cornered = false },
+		"the stranger is busy":    func(_, stranger *Claim) { stranger.Demand = 2 },
+	} {
+		caller, callee, stranger := claim(0, 0, 1, 0), claim(0, 2, 0, 0), claim(1, 2, 0, 2)
+		caller.Callees, caller.Places[0].Lasting = map[*Claim]bool{callee: true}, 0
+		callee.Awaited, callee.LastCalls, callee.Down, callee.Cornered, callee.Demand = true, true, true, true, 2
+		stranger.Min, stranger.Places[1].Min = 2, 2
+		change(callee, stranger)
+		if Divide(make([]Free, 2), []*Claim{caller, callee, stranger}); callee.Total() != btoi(name == "") {
+			t.Errorf("the callee got %d in the case %q", callee.Total(), name)
+		}
+	}
+}

@@ -47,6 +47,15 @@ func (c *Claim) kindOf(nth int) Kind {
 	return kind
 }
 
+// lenders are the functions whose holds and minimums a stranded callee may take one instance from.
+type lenders uint8
+
+const (
+	nobody lenders = iota
+	callers
+	strangers
+)
+
 // A bid is a claim's for its nth instance.
 type bid struct {
 	*Claim
@@ -69,11 +78,16 @@ func (c *Claim) bid(nth int, least Kind) bid {
 // leaves returns the instances that the bid cannot take from another claim, in the site and of those on one node.
 //
 // A caller can answer nothing without its callees. So between those two, only their requests count,
-// and the instances that are ready for a minimum.
+// and the instances that are ready for a minimum, but for one that the callee borrows.
 func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
 	inSite, onNode = b.leavesStranger(other, node)
 	inSite = max(inSite, btoi(other.Awaited))
 	switch {
+	// A caller's minimum lends, since it can answer nothing otherwise. Any other lends only for the length of a grace.
+	case b.borrows&callers != 0 && b.nth == 1 && other.Callees[b.Claim]:
+		return 1, 0
+	case b.borrows&strangers != 0 && b.nth == 1 && b.LastCalls && !other.Callees[b.Claim] && other != b.Claim:
+		return max(other.Demand, btoi(other.Awaited)), 0
 	// A caller's room would be free too late, and a call that may never come is no reason to end a higher priority.
 	case b.Awaited && b.kind == Minimum && b.nth > b.Min && (other.Callees[b.Claim] || other.Priority > b.Priority && b.Demand == 0):
 		return math.MaxInt, math.MaxInt

@@ -9,6 +9,8 @@ type Allotment struct {
 	MayTake bool `cbor:",omitempty"`
 	// Outranked says that a higher priority or a minimum needs the room beyond the cap.
 	Outranked bool `cbor:",omitempty"`
+	// Lent says that the cap holds even against a minimum.
+	Lent bool `cbor:",omitempty"`
 	// CallersDrain says that a draining node of the site has an instance that may need the function to finish its work.
 	CallersDrain bool `cbor:",omitempty"`
 }

@@ -18,6 +18,8 @@ const (
 	SampleTries = 5
 	// After a fork fails, the next waits, longer each time.
 	MinBackoff, MaxBackoff = 50 * time.Millisecond, 5 * time.Second
+	// quickStop outlasts the end of an instance that has no work to finish.
+	quickStop = 500 * time.Millisecond
 )
 
 // Why an instance is retired.
@@ -43,6 +45,7 @@ type Instance struct {
 	Cause     Cause  // of that
 	Withdrawn string // why it is to be retired as soon as it has started
 	held      bool   // ready, but waiting for the rest of its revision
+	retiredAt time.Duration
 	workers   Workers
 	claims    []Request // direct requests that wait for a lane
 	start
@@ -121,7 +124,7 @@ func (p *Pool) Retire(in *Instance, cause Cause, why string) {
 		return
 	}
 	p.noteWorkers(in, WorkerFree)
-	in.Retired, in.Cause, in.Ready = why, cause, false
+	in.Retired, in.Cause, in.Ready, in.retiredAt = why, cause, false, p.host.Now()
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })
 	in.refuseClaims()

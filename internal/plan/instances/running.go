@@ -93,6 +93,13 @@ func (p *Pool) Describe() plan.Local {
 		if in.Ready && p.canary != nil && in.Snapshot == p.canary.Snapshot {
 			local.Canaries++
 		}
+		switch {
+		case in.Retired == "":
+		case in.awaitsStreams():
+			local.Streaming++
+		case p.host.Now() > in.retiredAt+quickStop:
+			local.Stopping++
+		}
 	}
 	local.Claimed = max(sizer.Claimed(state, held), float64(p.blocked)) + sizer.ClaimedByStreams(state, fill)
 

@@ -46,7 +46,7 @@ func (p *Planner) Keep(v plan.View, function string) int {
 // for the minimum. The planner may not have heard yet that the fleet counts on it.
 func (p *Planner) WithinMinimum(v plan.View, order plan.Order) allot.Allotment {
 	a := order.Allotment
-	if keep := p.Keep(v, order.Function); a.Limit(keep) < keep {
+	if keep := p.Keep(v, order.Function); a.Limit(keep) < keep && !a.Lent {
 		a.Capped = !v.Function(order.Function).KeepsOnlyMinimum(v.Hold(order.Function))
 	}
 	return a

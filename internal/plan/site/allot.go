@@ -120,7 +120,7 @@ func (p *step) allot(surveys []*survey, free []allot.Free) {
 func divide(surveys []*survey, free []allot.Free) *allot.Site {
 	var claims []*allot.Claim
 	for _, s := range surveys {
-		if s.claim.Want > 0 || s.claim.Awaited || s.live() > 0 || len(s.pins) > 0 {
+		if s.claim.Want > 0 || s.claim.Awaited || s.claim.Stranded() || s.live() > 0 || len(s.pins) > 0 {
 			claims = append(claims, &s.claim)
 		}
 	}
@@ -147,7 +147,7 @@ func (s *survey) makeClaim(r rivals) {
 		Priority: s.fn.Priority, Min: max(s.plan.Min, s.plan.Due), Held: o.Floor, Places: make([]allot.Place, len(s.Nodes)),
 		// The lead gives a function that runs nowhere a floor in a single site, so that no two sites take a last instance for it.
 		RunsNowhere: o.NoneReady && o.Floor > 0, RunsElsewhere: o.Lasting > 1,
-		Slow: s.Now < s.claims.slowUntil, Cornered: s.plan.Cornered,
+		Slow: s.Now < s.claims.slowUntil, Cornered: s.plan.Cornered, Down: o.NoneReady,
 	}
 	c, minimum := &s.claim, s.divideMinimum()
 	for i, n := range s.members {
@@ -268,7 +268,7 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 		place, left := s.claim.Places[n.index], site.Free[n.index]
 		s.vacant = s.vacant || left.Fits(&place) > 0
 		n.allotment = allot.Allotment{Capped: place.Meanwhile < n.Live, MayTake: reach[n.index] > 0 && n.vacant == 0}
-		n.allotment.Outranked = n.allotment.Capped && place.Outranked
+		n.allotment.Outranked, n.allotment.Lent = n.allotment.Capped && place.Outranked, n.allotment.Capped && place.Lent
 		// A node keeps room for whoever is allotted it, but not memory.
 		lacksMemory := left.Fits(&place) < min(left.Room, place.Most-place.Allotted)
 		if lacksMemory && awaited[n.index] && s.claim.Want > s.claim.Min && !n.allotment.Capped {

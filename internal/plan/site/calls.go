@@ -87,8 +87,12 @@ func linkCallees(surveys []*survey) {
 
 // divideSparingCallees keeps an instance's room for each function that an ending instance may yet call. It takes one division to tell which will end.
 func (p *step) divideSparingCallees(surveys []*survey, free []allot.Free) *allot.Site {
+	lastCalls := p.calleesOf(surveys, (*survey).stops)
+	for _, s := range surveys {
+		s.claim.LastCalls = lastCalls[s.fn.Name]
+	}
 	site := divide(surveys, free)
-	awaited := p.calleesOf(surveys, func(s *survey) bool { return s.ends() || slices.ContainsFunc(surveys, s.willYieldTo) })
+	awaited := p.calleesOf(surveys, func(s *survey) bool { return s.stops() || s.ends() || slices.ContainsFunc(surveys, s.willYieldTo) })
 	if len(awaited) == 0 {
 		return site
 	}
@@ -96,17 +100,26 @@ func (p *step) divideSparingCallees(surveys []*survey, free []allot.Free) *allot
 		s.claim.Awaited = awaited[s.fn.Name] && (s.live() > 0 || s.plan.Outlook.Lasting == 0)
 		for _, n := range s.members {
 			place := &s.claim.Places[n.index]
-			place.Allotted, place.Outranked = n.Live, false
+			place.Allotted, place.Outranked, place.Lent = n.Live, false, false
 		}
 	}
 	return divide(surveys, free)
 }
 
+func (s *survey) stops() bool {
+	return slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Stopping > 0 })
+}
+
 // ends reports whether the function has an instance that is to make way, or that is neither ready nor wanted.
+// One whose streams keep their grace does not count, since that may last an hour.
 func (s *survey) ends() bool {
-	surplus := s.live() > s.want
+	surplus := s.total(func(n *surveyed) int { return n.Live - n.Streaming }) > s.want
 	return slices.ContainsFunc(s.members, func(n *surveyed) bool {
-		return s.claim.Places[n.index].Allotted < n.Live || n.Ready < n.Live && (surplus || n.room < n.Live)
+		place, live := &s.claim.Places[n.index], n.Live
+		if !place.Outranked {
+			live -= n.Streaming
+		}
+		return place.Allotted < live || n.Ready < live && (surplus || n.room < live)
 	})
 }
 
@@ -117,12 +130,14 @@ func (s *survey) willYieldTo(other *survey) bool {
 	if other.fn.Priority > s.fn.Priority && len(other.hold.Nodes) == 0 {
 		floor, kept = max(floor, other.fn.Floor(other.hold)), s.claim.Min
 	}
-	elsewhere := max(0, other.plan.Outlook.Lasting-other.total((*surveyed).lasting))
-	if other == s || s.live() <= kept || elsewhere+other.claim.Total() >= min(floor, other.fn.Quota) {
+	if other == s || s.live() <= kept || other.elsewhere()+other.claim.Total() >= min(floor, other.fn.Quota) {
 		return false
 	}
 	return slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Live > 0 && other.claim.Places[n.index].Most > 0 })
 }
+
+// elsewhere is the lasting instances in other sites.
+func (s *survey) elsewhere() int { return max(0, s.plan.Outlook.Lasting-s.total((*surveyed).lasting)) }
 
 func (s *survey) drains() bool {
 	return slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Live > 0 && n.withinCeiling(1) == 0 })
