@@ -56,7 +56,7 @@ func (p *Pool) openStream(s *stream) {
 	in := s.on
 	s.open = true
 	p.enterLane(s)
-	in.Streams.Opened()
+	p.rules.OpenStream(&in.Instance)
 	if in.Retired != "" {
 		p.limitStreams(in)
 	}

@@ -4,10 +4,44 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestStreamThatBeginsDuringAReleaseAtAFullQuotaGetsItsGrace(t *testing.T) {
+	for _, rights := range []int{2, 4} {
+		inHall(t, hall{}, 64, rights, func(t *testing.T, h *hall) {
+			next := serverSource("room", 2)
+			next.Function.Concurrency = 64
+			grace := next.Function.StreamGrace
+			h.pool.SetFleet(plan.Outlook{HalfSuffices: true, FleetHeld: rights, Lasting: rights})
+			var ends []<-chan error // one for each second
+			for elapsed := time.Duration(0); elapsed < takeover.Limit+grace; elapsed += time.Second {
+				h.pool.SetSource(next.Snapshot, next)
+				if elapsed < takeover.Limit {
+					ends = append(ends, endOf(h.get(0, "/events").Body))
+				} else if h.pool.Uses(serverSource("room", 1).Snapshot.String()).Ready > 0 {
+					t.Fatal("the old revision still serves at the limit")
+				}
+				if ready := h.pool.Status().Ready; ready < rights/2 {
+					t.Fatalf("%d of %d are ready after %v", ready, rights, elapsed)
+				}
+				for i, ended := range ends {
+					if age := elapsed - time.Duration(i)*time.Second; len(ended) > 0 && age < grace {
+						t.Fatalf("stream %d was cut after %v of its %v", i, age, grace)
+					}
+				}
+				time.Sleep(time.Second)
+			}
+			if ready := h.pool.Status().Ready; ready != rights {
+				t.Errorf("%d of %d are ready in the end", ready, rights)
+			}
+		})
+	}
+}
+
+func TestYoungStreamGetsItsGraceThoughTheLoadNeedsEveryInstance(t *testing.T) {
 	bug := testenv.KnownBug(t, "J1507")
 	inHall(t, hall{}, 1, 1, func(t *testing.T, h *hall) {
 		next := serverSource("room", 2)
