@@ -280,7 +280,7 @@ type SiteSummary struct {
 	Unaware      bool   `cbor:",omitempty"` // some node that reports has not heard of the function
 	Outdated     bool   // some node serves an older snapshot
 	Refusal      string `cbor:",omitempty"` // as in Outlook
-	Checking     bool   `cbor:",omitempty"` // some node is, or is Stalled
+	Checking     bool   `cbor:",omitempty"` // some node is, or is Stalled, or a hold may soon get a callee's room
 	Lost         bool   `cbor:",omitempty"` // some node is
 
 	Entry demand.Trend

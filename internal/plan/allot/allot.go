@@ -37,7 +37,7 @@ type Claim struct {
 	Places []Place // for each node
 
 	total   int
-	borrows lenders // see Site.borrow
+	borrows lenders
 }
 
 // A Place is a function's part of one node.
@@ -110,6 +110,11 @@ func Divide(free []Free, claims []*Claim) *Site {
 			}
 		}
 	}
+	for _, c := range claims {
+		if c.total == 0 && c.Stranded() && c.Awaited && c.LastCalls {
+			s.placeForLastCalls(c)
+		}
+	}
 	// What can be had soon is divided by itself first, or one function could have all of that and its equal only a promise.
 	s.sparesSlow = true
 	s.meet(claims)
@@ -138,9 +143,6 @@ func (s *Site) meet(claims []*Claim) {
 		if c.Awaited && c.total == 0 {
 			s.grow(c, Minimum)
 		}
-		if c.LastCalls && c.Awaited {
-			s.borrow(c, Minimum, strangers)
-		}
 	}
 	for _, equals := range byPriority(claims) {
 		s.raise(equals, Minimum)
@@ -154,27 +156,49 @@ func (s *Site) meet(claims []*Claim) {
 		s.raise(equals, Headroom)
 	}
 	for _, c := range claims {
-		s.borrow(c, Demand, strangers|callers)
+		if c.total == 0 && c.Stranded() {
+			s.borrowFromCallers(c)
+		}
 	}
 	for _, equals := range byPriority(claims) {
 		s.raise(equals, Reserve)
 	}
 }
 
-// borrow is the last resort of a function whose calls wait, and that has no instance and no other way to one in any site.
-func (s *Site) borrow(c *Claim, kind Kind, from lenders) {
-	if c.total > 0 || !c.Stranded() {
+// borrowFromCallers is the last resort of a stranded function.
+func (s *Site) borrowFromCallers(c *Claim) {
+	c.borrows = nobody
+	if !s.couldTake(c.bid(1, Demand)) { // or it only waits for its image or a right
+		c.borrows = callers
+		s.grow(c, Demand)
+	}
+}
+
+// placeForLastCalls waits for neither an image nor a right. The claim would meanwhile be given its caller's room, which is free too late.
+func (s *Site) placeForLastCalls(c *Claim) {
+	b := c.bid(1, Minimum)
+	if s.takeFree(c, c.usable) || s.takeFree(c, anywhere) {
 		return
 	}
-	c.borrows = nobody
+	if !s.couldTake(b) {
+		c.borrows = strangers
+	}
+	if !s.take(b, c.usable) {
+		s.take(b, anywhere)
+	}
+}
+
+func (s *Site) couldTake(b bid) bool {
 	for node := range s.Free {
-		if _, ok := s.victims(c.bid(1, kind), node); ok {
-			return // it only waits for its image or a right
+		if _, ok := s.victims(b, node); ok {
+			return true
 		}
 	}
-	c.borrows = from
-	s.grow(c, kind)
+	return false
 }
+
+func (c *Claim) usable(node int) bool { return c.Places[node].Allotted < c.Places[node].Usable }
+func anywhere(int) bool               { return true }
 
 func byPriority(sorted []*Claim) (groups [][]*Claim) {
 	first := 0
@@ -209,9 +233,7 @@ func (s *Site) placeNamed(c *Claim) {
 
 // grow finds one more instance's room, in the way that serves soonest without ending more than it must.
 func (s *Site) grow(c *Claim, kind Kind) bool {
-	b := c.bid(c.total+1, kind)
-	usable := func(node int) bool { return c.Places[node].Allotted < c.Places[node].Usable }
-	anywhere := func(int) bool { return true }
+	b, usable := c.bid(c.total+1, kind), c.usable
 	if s.takeFree(c, usable) {
 		return true
 	}

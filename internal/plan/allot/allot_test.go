@@ -237,9 +237,10 @@ func TestStrandedCalleeBorrowsFromAStrangersMinimumOnlyForLastCalls(t *testing.T
 		caller.Callees, caller.Places[0].Lasting = map[*Claim]bool{callee: true}, 0
 		callee.Awaited, callee.LastCalls, callee.Down, callee.Cornered, callee.Demand = true, true, true, true, 2
 		stranger.Min, stranger.Places[1].Min = 2, 2
+		callee.Places[1].Usable = 0 // its image is only where the caller is
 		change(callee, stranger)
-		if Divide(make([]Free, 2), []*Claim{caller, callee, stranger}); callee.Total() != btoi(name == "") {
-			t.Errorf("the callee got %d in the case %q", callee.Total(), name)
+		if Divide(make([]Free, 2), []*Claim{caller, callee, stranger}); callee.allotted()[1] != btoi(name == "") {
+			t.Errorf("the callee got %v in the case %q", callee.allotted(), name)
 		}
 	}
 }

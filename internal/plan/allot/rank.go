@@ -84,9 +84,9 @@ func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
 	inSite = max(inSite, btoi(other.Awaited))
 	switch {
 	// A caller's minimum lends, since it can answer nothing otherwise. Any other lends only for the length of a grace.
-	case b.borrows&callers != 0 && b.nth == 1 && other.Callees[b.Claim]:
+	case b.borrows == callers && b.nth == 1 && other.Callees[b.Claim]:
 		return 1, 0
-	case b.borrows&strangers != 0 && b.nth == 1 && b.LastCalls && !other.Callees[b.Claim] && other != b.Claim:
+	case b.borrows == strangers && b.nth == 1 && !other.Callees[b.Claim] && other != b.Claim:
 		return max(other.Demand, btoi(other.Awaited)), 0
 	// A caller's room would be free too late, and a call that may never come is no reason to end a higher priority.
 	case b.Awaited && b.kind == Minimum && b.nth > b.Min && (other.Callees[b.Claim] || other.Priority > b.Priority && b.Demand == 0):

@@ -112,6 +112,7 @@ func (p *step) allot(surveys []*survey, free []allot.Free) {
 	}
 	for _, s := range surveys {
 		s.takeAllotment(site, free, awaited)
+		p.roomReturns = p.roomReturns || s.claim.LastCalls && s.claim.Total() > 0
 		s.timeEndings()
 		s.explainAllotment(surveys)
 	}

@@ -96,6 +96,7 @@ type step struct {
 	byPriority    []*survey // the highest first
 	busyFunctions []*survey
 	crowds        []crowd // for each node
+	roomReturns   bool    // a callee has some for its caller's last calls
 }
 
 func (p *step) log(e event.Event) { p.events = append(p.events, e) }

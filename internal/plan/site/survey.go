@@ -287,7 +287,7 @@ func (s *survey) summary() plan.SiteSummary {
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
 	}
-	sum.Room, sum.Contested = s.furtherRoom, s.furtherRoom
+	sum.Room, sum.Contested, sum.Checking = s.furtherRoom, s.furtherRoom, s.roomReturns && s.hold.Instances > 0
 	if sum.Busy = s.entry.Sub(s.awaited).Once * s.service.Seconds(); s.coresFull {
 		sum.Busy = min(sum.Busy, float64(s.total((*surveyed).lasting)))
 	}

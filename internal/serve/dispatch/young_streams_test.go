@@ -12,6 +12,8 @@ import (
 func TestStreamThatBeginsDuringAReleaseAtAFullQuotaGetsItsGrace(t *testing.T) {
 	for _, rights := range []int{2, 4} {
 		inHall(t, hall{}, 64, rights, func(t *testing.T, h *hall) {
+			h.pool.SetTarget(rights)
+			time.Sleep(time.Second)
 			next := serverSource("room", 2)
 			next.Function.Concurrency = 64
 			grace := next.Function.StreamGrace
