@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/testkit/testenv"
@@ -187,7 +189,7 @@ func TestSlowReaderDoesNotPassForAFrozenNode(t *testing.T) {
 // A narrow one bounds what arrives in each round trip.
 func TestWindowIsNarrowOnlyWhileTheGuestIsBehind(t *testing.T) {
 	_, address := startOverTCP(t)
-	w := &lendAndSend(t, address, time.Hour).slot.session.window
+	w := lendAndSend(t, address, time.Hour).slot.session.window
 	after := func(wait time.Duration) (size int) {
 		w.read(time.Now().Add(-wait))
 		w.socket.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP) })
@@ -218,5 +220,39 @@ func TestTurnInTwoWritesRunsTheStatementThatWasDescribed(t *testing.T) {
 	rows := 0
 	if err := server.QueryRow(t.Context(), "SELECT count(*) FROM seats").Scan(&rows); rows != 2 || l.received.answered != 3 {
 		t.Errorf("it stored %d of 2 rows, and had %d answers to 3 turns: %v", rows, l.received.answered, err)
+	}
+}
+
+func TestReaderThatTakesOnePieceAtATimeDoesNotPassForAFrozenNode(t *testing.T) {
+	_, address := startOverTCP(t)
+	const limit = 5 * time.Second
+	var readers sync.WaitGroup
+	for _, quickBytes := range []int{0, 20 << 20} {
+		l := lendAndSend(t, address, limit, "BEGIN", largeResult)
+		readers.Go(func() {
+			for read, pauses := 0, 0; l.received.answered < 2; {
+				data, err := l.receive()
+				if err != nil {
+					t.Errorf("after %d bytes, of which %d were read quickly: %v", read, quickBytes, err)
+					return
+				}
+				if read += len(data); read > quickBytes+(pauses+1)*abi.MaxSessionBytes && pauses < 5 {
+					time.Sleep(limit * 2 / 5)
+					pauses++
+				}
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestBufferIsAsLargeAsBeforeOnceTheGuestHasCaughtUp(t *testing.T) {
+	_, address := startOverTCP(t)
+	w, size := lendAndSend(t, address, time.Hour).slot.session.window, 0
+	w.shrinkBuffer()
+	w.narrow, w.wideBuffer = true, 1<<20
+	w.read(time.Now().Add(-time.Second))
+	if w.control(func(fd int) { size, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) }); size < 1<<20 {
+		t.Errorf("it has %d bytes", size)
 	}
 }

@@ -83,12 +83,12 @@ func pulseProgram(table int32) []ebpf.Instruction {
 
 // showFreezes puts the filter on the session's socket, or takes it off. Without it, probes still find a node that is cut off.
 func (s *session) showFreezes(on bool) {
-	if s.filtered == on || s.window.socket == nil || pulseFilter() == nil {
+	if s.filtered == on || !s.window.isTCP() || pulseFilter() == nil {
 		return
 	}
 	option := unix.SO_DETACH_BPF
 	if s.filtered = on; on {
 		option = unix.SO_ATTACH_BPF
 	}
-	_ = s.window.socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, int(pulseFilter().Fd())) })
+	s.window.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, int(pulseFilter().Fd())) })
 }

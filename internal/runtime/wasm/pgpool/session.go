@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -56,7 +57,7 @@ type session struct {
 	probes   string
 	filtered bool    // see showFreezes
 	pooler   *pooler // nil if there is none
-	window   window
+	window   *window
 }
 
 // reportedParameters are those that a server announces and a driver may rely on.
@@ -84,17 +85,20 @@ func connect(database, address, application string, idleLimit time.Duration, thr
 		config.RuntimeParams["application_name"] = application
 	}
 	s := &session{address: address, opened: time.Now(), lifespan: lifespan{parsed.MaxConnLifetime, parsed.MaxConnIdleTime}}
-	dial := config.DialFunc
+	dial, connected := config.DialFunc, new(atomic.Bool)
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		s.window = window{slow: idleLimit / 8}
+		w := &window{Conn: rawio.Wrap(conn.(rawio.Socket)), slow: idleLimit / 8}
 		if tcp, ok := conn.(*net.TCPConn); ok {
-			s.window.socket, _ = tcp.SyscallConn() // fails only when closed
+			w.socket, _ = tcp.SyscallConn() // fails only when closed
 		}
-		return rawio.Wrap(conn.(rawio.Socket)), nil
+		if !connected.Load() { // a request to cancel dials too
+			s.window = w
+		}
+		return w, nil
 	}
 	s.execMode = parsed.ConnConfig.DefaultQueryExecMode
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
@@ -108,6 +112,7 @@ func connect(database, address, application string, idleLimit time.Duration, thr
 	if err != nil {
 		return nil, fmt.Errorf("cannot connect to %s: %s; check the database, and the secret of that name", database, withoutAddress(err))
 	}
+	connected.Store(true)
 	return s, nil
 }
 
@@ -144,7 +149,7 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration, through po
 			s.guard = fmt.Sprintf("SET %s = %d", idleSetting, millis)
 		}
 	}
-	if s.limited && direct && s.window.socket != nil {
+	if s.limited && direct && s.window.isTCP() {
 		s.probes = fmt.Sprintf("SET tcp_keepalives_idle = %d; SET tcp_keepalives_interval = %[1]d; SET tcp_keepalives_count = 3", min((millis+3999)/4000, longestProbePause))
 	}
 	if !direct {
