@@ -105,13 +105,14 @@ func TestReleaseSplitAndRollbackUnderLoadLoseNothing(t *testing.T) {
 	tr.AwaitRights(checkout)
 	buyers := tr.Offer(checkout, 300)
 	buyers.AwaitGood(300)
-	expect := func(step string, revision *apiv1.Function, percent, slack float64) {
+	expect := func(step string, revision *apiv1.Function, percent, slack float64) (ofAll float64) {
 		t.Helper()
 		ofAll, ofOwed := shareOf(t, tr, revision, percent < 100)
 		t.Logf("%s: revision %d answered %.1f%%, and %.1f%% where it was owed a share", step, revision.Revision, ofAll, ofOwed)
 		if ofAll > percent+slack || ofOwed < percent-slack {
-			t.Errorf("%s: that should be %v%%", step, percent)
+			t.Fatalf("%s: that should be %v%%", step, percent)
 		}
+		return ofAll
 	}
 
 	stable := tr.Deploy(checkout)
@@ -119,8 +120,15 @@ func TestReleaseSplitAndRollbackUnderLoadLoseNothing(t *testing.T) {
 	expect("release", stable, 100, 0)
 
 	canary := tr.DeployShare(checkout, 10)
+	// Every sample is judged where a share was owed. A canary that has yielded must also come back, and get its share of all.
+	clustertest.Eventually(t, func() error {
+		awaitRevisions(t, tr, stable, canary)
+		if ofAll := expect("canary", canary, 10, 4); ofAll < 10-4 {
+			return fmt.Errorf("the canary keeps yielding, and answers %.1f%%", ofAll)
+		}
+		return nil
+	})
 	awaitRevisions(t, tr, stable, canary)
-	expect("canary", canary, 10, 4)
 	tr.SetTraffic(checkout, map[int32]int32{stable.Revision: 25, canary.Revision: 75})
 	expect("wider split", canary, 75, 8)
 	tr.SetTraffic(checkout, map[int32]int32{canary.Revision: 100})

@@ -83,6 +83,23 @@ func TestIdleCanaryYieldsItsRightToAQueueAndComesBack(t *testing.T) {
 	}
 }
 
+func TestCanaryDoesNotYieldWithoutNeed(t *testing.T) {
+	for name, relieve := range map[string]func(*Mix, *State){
+		"no request has waited long":    func(_ *Mix, s *State) { s.Oldest = tolerance - 1 },
+		"the canary is busy too":        func(m *Mix, _ *State) { m.CanaryIdle = false },
+		"the node can grow":             func(m *Mix, _ *State) { m.Main.Open, m.Live = 2, 3 },
+		"its share is a whole instance": func(m *Mix, _ *State) { m.Percent = 25 },
+	} {
+		m := Mix{Main: Group{Open: 3}, Canary: Group{Open: 1}, Live: 4, Limit: 4, Percent: 10, CanaryIdle: true}
+		state := State{Oldest: time.Second}
+		relieve(&m, &state)
+		var r Remixer
+		if change := r.Next(time.Second, m, state, 4); change.Canary != 0 || r.Yielded() {
+			t.Errorf("it yields though %s: %+v", name, change)
+		}
+	}
+}
+
 func TestCostlyClonesAreReplacedOneAtATimeButGrowAtOnce(t *testing.T) {
 	for _, c := range []struct {
 		main           Group
