@@ -18,8 +18,8 @@ import (
 
 func TestRenewalBringsNewPricesToBothSidesOfASplitAndLosesNoRequest(t *testing.T) {
 	inBothRuntimes(t, func(s *shop) {
-		s.write(s.cloned("60s"))
-		s.says(s.run("deploy", s.dir), "renewed every 30s")
+		s.write(s.cloned("30s"))
+		s.says(s.run("deploy", s.dir), "renewed every 15s")
 		s.run("deploy", s.dir, "-e", "CODE=second", "--traffic", "30")
 		s.awaitQuote("first 5000")
 		defer s.buy()()
