@@ -35,7 +35,7 @@ import (
 const partVariable = "DEPOT_TEST_PART"
 
 // patience bounds every wait. It is no claim about speed.
-const patience = 2 * time.Minute
+const patience = 40 * time.Second
 
 func TestMain(m *testing.M) {
 	if encoded := os.Getenv(partVariable); encoded != "" {
@@ -180,9 +180,8 @@ type node struct {
 	fleet *fleet
 	stop  func()
 
-	mu        sync.Mutex
-	events    []event.Event
-	orderLazy func() // repeats the last order for a lazy link
+	mu     sync.Mutex
+	events []event.Event
 }
 
 func (f *fleet) start(name string, adjust ...func(*Config)) *node {
@@ -196,10 +195,6 @@ func (f *fleet) start(name string, adjust ...func(*Config)) *node {
 			defer n.mu.Unlock()
 			e.Time = time.Now()
 			n.events = append(n.events, e)
-			// A node gives its first lazy dial half a second, and then does without. On a busy machine TLS alone takes that.
-			if e.Kind == event.Refused && e.Reason == string(source.Frozen) && n.orderLazy != nil {
-				go n.orderLazy()
-			}
 		},
 	}
 	for _, change := range adjust {
@@ -295,13 +290,6 @@ func (n *node) fetch(feed source.Feed) *image.Image {
 		t.Fatal("no image after Fetch")
 	}
 	t.Cleanup(release)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.orderLazy = func() {
-		if s := n.statusOf(img.Manifest()); img.Err() == nil && t.Context().Err() == nil && !s.LazyPending && !s.Lazy {
-			_ = n.Fetch(img.Manifest(), source.Feed{Lazy: feed.Lazy, Eager: feed.Eager}) // fails only if the node has stopped
-		}
-	}
 	return img
 }
 

@@ -68,8 +68,8 @@ func TestSilentParentsAreLeft(t *testing.T) {
 	}
 }
 
-// It runs alone, since to a child that lacks a processor every parent crawls.
 func TestCrawlingParentIsLeft(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, "a1", "a2", "a3")
 	f.publisher("a1")
 	f.publisher("a2")

@@ -94,6 +94,9 @@ func (m *Machine) failLazy(c *conn, cause Cause) {
 // freeze after the second, so a path that merely stutters is put up with in the end.
 func (m *Machine) lazyPatience(c *conn) time.Duration {
 	if c.firstAnswer == 0 {
+		if !m.lazy.granted && len(m.lazy.queue) == 0 {
+			return giveUpAfter // nobody else would be asked, so haste gains nothing
+		}
 		return lazyDialTimeout
 	}
 	backoff := min(max(m.lazy.freezes-1, 0), 4)
