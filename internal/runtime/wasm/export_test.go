@@ -64,6 +64,3 @@ func Overrun(clone runtime.Instance, request []byte, timeout time.Duration) erro
 	}
 	return in.awaitLateAnswer(r, in.fn.Grace)
 }
-
-// AwaitReports has a test learn what an ending instance reports, however late its worker gets a core.
-func AwaitReports(of runtime.Instance, limit time.Duration) { of.(*instance).reportTime = limit }

@@ -62,7 +62,6 @@ type instance struct {
 	retireOnce sync.Once
 	base       atomic.Uintptr // where a clone's linear memory is mapped
 	cutOff     atomic.Pointer[string]
-	reportTime time.Duration
 
 	// turn is held while the process carries out an order. It guards the
 	// connection and the fields below.
@@ -77,7 +76,7 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 		return nil, err
 	}
 	p.output.Label(fn.Name, id, r.services.Output)
-	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}, reportTime: reportTime}
+	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
 	in.caller = r.services.Calls.NewCaller(fn)
 	in.services, in.retiring = &r.services, make(chan struct{})
 	in.stopping, in.line.places = make(chan struct{}), make([]*request, fn.Lanes()+1)

@@ -134,7 +134,6 @@ func (u *upstream) aged(t *testing.T, background string, age time.Duration) subj
 
 func stop(t *testing.T, instance runtime.Instance) (cutOff string) {
 	t.Helper()
-	wasm.AwaitReports(instance, 10*time.Second)
 	instance.Stop()
 	awaitGone(t, instance)
 	return instance.CutOff()
