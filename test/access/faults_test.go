@@ -143,8 +143,7 @@ func TestRestoredCatalogRevivesNoRevokedToken(t *testing.T) {
 	must(t, node.Kill())
 	must(t, exec.Command("cp", "-a", node.Dir(), backup).Run())
 	clustertest.Restart(t, node)
-	leaked.run("list")
-	root.run("token", "revoke", "leaked") // a slow call that revokes its own token is cut off
+	leaked.run("token", "revoke", "leaked")
 
 	must(t, node.Kill())
 	must(t, os.RemoveAll(node.Dir()))

@@ -113,7 +113,6 @@ func TestRevokingEndsOpenCallsAndDashboards(t *testing.T) {
 	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
 	root, other := owner(t, cluster), cluster.Nodes[1]
 	ci, browser := root.invite("ci", "--role=deployer").at(other), user{t, other, ""}
-	ci.awaitSuccess("list")
 	link := func() string { return strings.TrimPrefix(strings.TrimSpace(ci.run("dashboard")), other.ControlURL()) }
 	jar, err := cookiejar.New(nil)
 	must(t, err)

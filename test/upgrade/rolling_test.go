@@ -90,13 +90,9 @@ func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
 	sellMore()
 	t.Logf("%d requests were answered", answers.Load())
 
-	clustertest.Eventually(t, func() error { // the command fails while a node is slow
-		status, err := current.command("status").Output()
-		if err != nil || strings.Count(string(status), " "+version.String()+" ") != len(current.cluster.Nodes) {
-			return fmt.Errorf("not every node is of version %s (%v):\n%s", version.String(), err, status)
-		}
-		return nil
-	})
+	if status := current.run("status"); strings.Count(status, " "+version.String()+" ") != len(current.cluster.Nodes) {
+		t.Errorf("not every node is of version %s:\n%s", version.String(), status)
+	}
 }
 
 // A rollback adds to a record that the old release wrote, and which it would write back without that.

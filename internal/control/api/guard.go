@@ -65,6 +65,8 @@ type keyring interface {
 	find(hash string) (caller, error)
 	// confirm fails if the node may have missed a revocation.
 	confirm(context.Context) error
+	// catchUp tries to learn of every token that has been created so far.
+	catchUp(context.Context)
 }
 
 func newGuard(token string) guard {
@@ -119,7 +121,11 @@ func (g guard) byBearer(r *http.Request) (caller, error) {
 	case sameSecret(token, g.token):
 		return clusterCaller, nil
 	case g.named != nil:
-		return g.named.find(access.Issuer{Key: g.token}.Hash(token))
+		hash := access.Issuer{Key: g.token}.Hash(token)
+		if who, _ := g.named.find(hash); who.name == unknownCaller.name && len(token) == len(g.token) { // all tokens have one length
+			g.named.catchUp(r.Context())
+		}
+		return g.named.find(hash)
 	}
 	return unknownCaller, errUnknownToken()
 }
@@ -158,8 +164,11 @@ func (g guard) admit(w http.ResponseWriter, r *http.Request, who caller, next ht
 	defer watching.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	watched, unwatch := context.WithCancel(ctx)
+	defer unwatch()
+	ctx = context.WithValue(ctx, unwatchKey{}, unwatch)
 	watching.Go(func() {
-		if err := g.watch(ctx, who); err != nil {
+		if err := g.watch(watched, who); err != nil {
 			end(err)
 			// A handler that waits for its client does not see the context end. These fail only if the client has gone.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now())
@@ -167,6 +176,15 @@ func (g guard) admit(w http.ResponseWriter, r *http.Request, who caller, next ht
 		}
 	})
 	next.ServeHTTP(w, r.WithContext(ctx))
+}
+
+type unwatchKey struct{}
+
+// outliveToken lets the request go on once its token has ended.
+func outliveToken(ctx context.Context) {
+	if unwatch, ok := ctx.Value(unwatchKey{}).(context.CancelFunc); ok {
+		unwatch()
+	}
 }
 
 func (g guard) recheck(ctx context.Context, who caller) error {

@@ -23,6 +23,8 @@ const (
 	confirmationLasts = 5 * time.Second
 	// confirmPatience is less than clients wait for a ping. etcd alone is asked during etcdHeadStart.
 	confirmPatience, etcdHeadStart = 3 * time.Second, 500 * time.Millisecond
+	// catchUpEvery bounds how often callers with unknown tokens can have a node ask.
+	catchUpEvery = 20 * time.Millisecond
 	// maxWitnesses bounds the nodes that are asked in etcd's place.
 	maxWitnesses = 9
 	progressPath = "/catalog-progress"
@@ -84,6 +86,27 @@ func (k *catalogKeyring) confirm(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// catchUp takes two questions at most, since one that is under way may have been asked too early.
+func (k *catalogKeyring) catchUp(ctx context.Context) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+	defer cancel()
+	for range 2 {
+		answer := k.asking.DoChan("unknown", func() (any, error) {
+			time.Sleep(catchUpEvery)
+			return nil, k.ask()
+		})
+		select {
+		case <-ctx.Done():
+			return
+		case <-answer:
+		}
+		if at := k.confirmed.Load(); at != nil && at.After(began) {
+			return
+		}
+	}
 }
 
 // ask brings the cache up to date with etcd, or else with most of the witnesses.

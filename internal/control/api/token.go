@@ -62,6 +62,9 @@ func (s *Server) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequ
 
 // RevokeToken implements AccessService.
 func (s *Server) RevokeToken(ctx context.Context, request *apiv1.RevokeTokenRequest) (*apiv1.RevokeTokenResponse, error) {
+	if request.Name == callerOf(ctx).name {
+		outliveToken(ctx)
+	}
 	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
 		return s.config.Catalog.RevokeToken(ctx, cmd, request.Name)
 	})
@@ -70,7 +73,7 @@ func (s *Server) RevokeToken(ctx context.Context, request *apiv1.RevokeTokenRequ
 	} else if err != nil {
 		return nil, err
 	}
-	// A token may revoke itself, which ends ctx.
+	// The nodes are told even if the caller has left.
 	unreachable := s.spread(context.WithoutCancel(ctx))
 	if unaware := unawareMajority(s.config.Catalog.View().Members, unreachable); unaware != nil {
 		return nil, errorf(connect.CodeFailedPrecondition, "the revocation is recorded, but the token may still work on %s, which have not "+
