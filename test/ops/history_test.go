@@ -31,17 +31,7 @@ func TestDashboardShowsWhatHappenedBeforeItWasOpened(t *testing.T) {
 	answered, lost := 0, 0
 	for _, node := range cluster.Nodes {
 		for _, path := range []string{"sleep?ms=70", "sleep?ms=70", "exit"} {
-			var response *http.Response
-			clustertest.Eventually(t, func() (err error) {
-				response, err = http.Get(node.GatewayURL() + "/function/shop/" + path)
-				must(t, err)
-				response.Body.Close()
-				if response.StatusCode != http.StatusTooManyRequests {
-					return nil
-				}
-				lost++ // a busy machine can always cause this, and the dashboard counts it
-				return fmt.Errorf("%s is refused", path)
-			})
+			response, _ := clustertest.Get(t, node.GatewayURL()+"/function/shop/"+path)
 			if response.Header.Get("Forktree-Instance") != "" && response.StatusCode == http.StatusOK {
 				answered++
 			} else if response.StatusCode != http.StatusNotFound { // from a node that has yet to hear of the function
