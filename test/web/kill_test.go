@@ -90,6 +90,12 @@ func (d door) raw(t *testing.T, request string, status int) io.Reader {
 func TestNoStreamEndsCleanlyWhenItsInstanceOrANodeGoes(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, 1)
+	for _, d := range []door{s.proxy, s.proxyTLS} { // where no reset arrives, the status must tell
+		for _, host := range []string{inHTTP1, inH2C} {
+			s.awaitServing(t, d)
+			d.raw(t, "GET /half HTTP/1.0\r\nHost: "+host+"\r\n\r\n", http.StatusBadGateway)
+		}
+	}
 	for _, fault := range []struct {
 		name  string
 		doors []door

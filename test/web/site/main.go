@@ -26,11 +26,20 @@ func main() {
 	routes.Handle("/", httpbin.New(httpbin.WithMaxBodySize(8<<20), httpbin.WithMaxDuration(time.Hour)))
 	routes.Handle("/grpc.testing.TestService/", rpc)
 	routes.HandleFunc("/quiet", quiet)
+	routes.HandleFunc("/half", half)
 	routes.HandleFunc("/zeros", zeros)
 	server := &http.Server{Addr: os.Args[1], Handler: routes, Protocols: new(http.Protocols)}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	log.Fatal(server.ListenAndServe())
+}
+
+// half aborts an answer that has no length.
+func half(w http.ResponseWriter, _ *http.Request) {
+	fmt.Fprint(w, "half")
+	w.(http.Flusher).Flush()
+	time.Sleep(300 * time.Millisecond) // by then a gateway treats it as a stream
+	panic(http.ErrAbortHandler)
 }
 
 // quiet sends one event, and never ends.
