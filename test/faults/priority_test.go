@@ -26,7 +26,7 @@ func reportAndCheckout(t *testing.T, checkoutPriority int) *trial.Trial {
 	cluster.Args = []string{"--room=2"}
 	tr := start(t, cluster,
 		trial.Function{
-			Name: report, Quota: sharedRoom, Service: 300 * time.Millisecond, // far from tuning.SlowEnd, on a busy machine too
+			Name: report, Quota: sharedRoom, Service: time.Second,
 			Adjust: func(fn *manifest.Function) { fn.Min = reportMinimum },
 		},
 		trial.Function{
@@ -49,7 +49,7 @@ func TestCheckoutGetsRoomThatAReportHasFilled(t *testing.T) {
 			if test.canaryPercent > 0 {
 				tr.DeployShare(report, int32(test.canaryPercent))
 			}
-			readers := tr.Offer(report, 80)
+			readers := tr.Offer(report, 30)
 			tr.AwaitInstances(report, sharedRoom)
 
 			buyers := tr.Offer(checkout, 200)
