@@ -1,4 +1,4 @@
-# J160: an automatic scale-out has no result if all who knew of it die (now an assumption)
+# J160: an automatic scale-out has no result if all who knew of it die
 
 **How it showed.** With toy nodes, a site's only node and [its witness](bug-i13-scale-out-without-an-outcome.md) were killed while a scale-out was open. The third node reported nothing.
 
@@ -22,3 +22,5 @@ that merely restarted would report as failed what its successor had ended as rea
 
 **Now an assumption.** Since it has no fix, it left the known issues, and is stated with [its promise](../../docs/promises.md#4-every-scale-out-request-ends-as-ready-instances-or-a-reported-failure-within-30-seconds), with what an operator should do.
 In place of the expected failure, `TestSurvivorLeadsAndInventsNoResultIfAllWhoKnewOfAScaleOutDie` has the same deaths, and checks what does hold: the survivor leads, and reports no result that it cannot know.
+
+Open. Since [K64](bug-k64-four-faults-that-no-test-showed.md) it is a known issue again, and that test also reports it as an expected failure.

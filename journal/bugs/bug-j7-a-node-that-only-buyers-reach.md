@@ -1,4 +1,4 @@
-# J7: a node that only its buyers reach is fenced while it sells (now an assumption)
+# J7: a node that only its buyers reach is fenced while it sells
 
 **How it shows.** With `--fence-command`, one node of four is cut from the others on both its ports, and still gets buyers. When demand needs its rights, the command is run for it.
 
@@ -20,3 +20,5 @@ That costs ten dials a second for each command. If a killed command's order take
 
 **Now an assumption.** Since it has no fix, it left the known issues, and is stated with [its promise](../../docs/promises.md#5-the-functions-instance-quota-is-never-exceeded), with what an operator should do.
 In place of the expected failure, `TestNodeThatOnlyBuyersStillReachSellsOnIfTheCommandRefuses` has the same cut, and checks what does hold: the command is run, and when it refuses, the node is not fenced and sells on.
+
+Open. Since [K64](bug-k64-four-faults-that-no-test-showed.md) it is a known issue again, and that test also reports it as an expected failure.

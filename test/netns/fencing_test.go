@@ -18,8 +18,9 @@ func TestNodeThatOnlyBuyersStillReachSellsOnIfTheCommandRefuses(t *testing.T) {
 		return
 	}
 	if !commandRunsForACutNode(t, []int{4}, "s0-n3", "s0-n0", "s0-n1", "s0-n2") {
-		t.Error("the command was never run")
+		t.Fatal("the command was never run")
 	}
+	testenv.KnownBug(t, "J7").Errorf("a node that sells would have been powered off")
 }
 
 // Both nodes of the second site still reach it.

@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/tuning"
 	"github.com/forktree/forktree/internal/telemetry/event"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // Each site has one node, so one of the two is the lead's own.
@@ -111,6 +112,8 @@ func TestSurvivorLeadsAndInventsNoResultIfAllWhoKnewOfAScaleOutDie(t *testing.T)
 	}
 	if w.run(30 * time.Second); len(w.results(id)) > 0 {
 		t.Errorf("a node that never knew of it reports %q", w.results(id))
+	} else {
+		testenv.KnownBug(t, "J160").Errorf("the scale-out has no result after 30 s")
 	}
 	if !slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return !n.dead && n.Leads() }) {
 		t.Error("the node that is left does not lead")
