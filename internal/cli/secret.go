@@ -92,7 +92,7 @@ func readSecret(cmd *cobra.Command, file string) ([]byte, error) {
 		defer opened.Close()
 		return io.ReadAll(io.LimitReader(opened, int64(enough)))
 	}
-	input := bufio.NewReader(io.LimitReader(os.Stdin, int64(enough)))
+	input := bufio.NewReader(io.LimitReader(os.Stdin, int64(2*enough))) // asTyped halves UTF-16
 	read := func() ([]byte, error) { return io.ReadAll(input) }
 	if echoing, err := unix.IoctlGetTermios(unix.Stdin, unix.TCGETS); err == nil {
 		silent := *echoing

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 // typeAtTerminal makes standard input a terminal at which text has been typed.
@@ -85,6 +87,27 @@ func TestSecretThatWasSavedOnWindowsIsTheSame(t *testing.T) {
 		os.Stdin = read
 		if got, err := secretFromInput(t); got != want || err != nil {
 			t.Errorf("%q was read as %q, %v", saved, got, err)
+		}
+		read.Close()
+	}
+}
+
+func TestLongSecretInUTF16IsWholeOrRefused(t *testing.T) {
+	defer func(former *os.File) { os.Stdin = former }(os.Stdin)
+	for _, length := range []int{9600, manifest.MaxSecretBytes, manifest.MaxSecretBytes + 1, 3 * manifest.MaxSecretBytes} {
+		read, write, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			write.WriteString("\xff\xfe" + strings.Repeat("k\x00", length) + "\r\x00\n\x00")
+			write.Close()
+		}()
+		os.Stdin = read
+		got, err := secretFromInput(t)
+		taken := err == nil && manifest.CheckSecret("key", []byte(got)) == nil
+		if taken != (length <= manifest.MaxSecretBytes) || taken && got != strings.Repeat("k", length) {
+			t.Errorf("%d characters were read as %d bytes (%v), and taken is %v", length, len(got), err, taken)
 		}
 		read.Close()
 	}
