@@ -11,4 +11,7 @@ clone's other processes too.
 **Why it stays.** A program that the clone has started and the machine's account have the same ids, so the kernel cannot let in only
 one of them. Undoing K45's fix would open buyers' data to that account again, which is worse. A descriptor that is inherited works.
 
+**Rejected, without building it.** The saved group could be left out on a node that lists no such account. But a number needs no entry to run processes,
+and an account may come from a directory service, or be made later. Each of those would read the clone again.
+
 **Test.** `TestChildOfAnImagesCloneOpensItsParentsDescriptor`, an expected failure.
