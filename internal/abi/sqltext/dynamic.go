@@ -23,11 +23,12 @@ func RunsData(code string) bool {
 		return false
 	}
 	code = stringOrComment().ReplaceAllString(code, "$1 ")
-	shown := shownVariables(code)
+	shown, quotes, counted := shownVariables(code), 0, 0
 	return slices.ContainsFunc(execute().FindAllStringIndex(code, -1), func(at []int) bool {
 		name := variable().FindString(code[at[1]:])
 		runsNothing := name == "function" || name == "procedure" || name == "on" // CREATE TRIGGER, and GRANT
-		inString := strings.Count(code[:at[0]], "'")%2 == 1
+		quotes, counted = quotes+strings.Count(code[counted:at[0]], "'"), at[0]
+		inString := quotes%2 == 1
 		return !runsNothing && !inString && !shown[name] && !spelt().MatchString(code[at[1]:])
 	})
 }
