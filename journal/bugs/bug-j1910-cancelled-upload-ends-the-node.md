@@ -10,3 +10,6 @@ a body. Upload 2 MB with `curl --http2-prior-knowledge -m 0.5`. The node that ha
 
 **Cause.** When `offerBody` withholds a body, `transfer.write` is skipped, so `x.dog` stays nil. `transfer.await` then calls `x.dog.Cut`
 for the hang-up, in the goroutine of `context.AfterFunc`, where nothing recovers.
+
+Plain gunicorn shows it too. If it stalls for half of `timeout` during the trial, it counts as failed, and the client's hang-up then
+ends the node.
