@@ -2,10 +2,14 @@ package starts
 
 import (
 	"bufio"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestManifestThatSaysNothingGetsReplicasWithTodaysData(t *testing.T) {
@@ -29,6 +33,39 @@ func TestManifestThatSaysNothingGetsReplicasWithTodaysData(t *testing.T) {
 		}
 		s.must(s.failsWith([]string{"snapshot", "shop", "--input", s.dir + "/" + manifest.FileName}, "input"))
 	})
+}
+
+// The node sees the same in both halves: a call of start-up gets 503 in place of 200, and the server becomes ready.
+func TestReplicasStartWithoutAHostThatTheyOnlyGreetButNotWithoutTheirData(t *testing.T) {
+	t.Parallel()
+	s, bug := newShop(t, manifest.RuntimeProcess), testenv.KnownBug(t, "J1880")
+	var down atomic.Bool
+	s.other = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer s.other.Close()
+	s.answer.Store("5000 " + s.other.URL)
+	s.write("min: 1")
+	s.run("deploy", s.dir)
+	down.Store(true)
+	s.run("scale", "shop", "2")
+	if got := s.quote(); got != "first 5000" {
+		t.Errorf("without the other host the quote is %q", got)
+	}
+
+	down.Store(false)
+	s.status.Store(http.StatusServiceUnavailable)
+	said, _ := s.command("scale", "shop", "6").CombinedOutput() // which may well fail
+	for range 100 {
+		if got := s.quote(); strings.HasPrefix(got, "first nothing") {
+			bug.Errorf("the quote is %q, after: %s", got, said)
+			return
+		} else if got != "first 5000" {
+			t.Fatalf("the quote is %q", got)
+		}
+	}
 }
 
 func TestReleasesOfReplicasThatStartSlowlyLoseNoRequest(t *testing.T) {

@@ -1,15 +1,18 @@
 package starts
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // withAKey runs a test on a server's replicas and on its clones. Both quote a secret, which is "revoked" at first.
@@ -33,10 +36,47 @@ func (s *shop) setKey(value string) {
 	s.must(err)
 }
 
-// holdAtGateway has one instance give all further quotes. A replica that the planner starts later loads its data anew.
-func (s *shop) holdAtGateway() {
-	_, err := s.cluster.Client().Scale(s.Context(), trial.Hold("shop", 1, s.cluster.Nodes[2].Name))
-	s.must(err)
+// beginOutage has the host of the prices fail. The result checks that the first revision still serves, with its data.
+func (s *shop) beginOutage() (mustKeepQuoting func(want string)) {
+	ready := func() (ids []string) {
+		tree, err := s.cluster.Client().Tree(s.Context(), "shop")
+		s.must(err)
+		for _, instance := range tree.Instances {
+			if instance.Ready {
+				ids = append(ids, instance.Id)
+			}
+		}
+		return ids
+	}
+	var earlier []string
+	clustertest.Eventually(s, func() error {
+		if earlier = ready(); len(earlier) == 0 {
+			return errors.New("no instance is ready")
+		}
+		return nil
+	})
+	hasData := func(id string) bool { return slices.Contains(earlier, id) }
+	s.status.Store(http.StatusServiceUnavailable)
+	return func(want string) {
+		s.Helper()
+		clustertest.Eventually(s, func() error { // since a node that is slow to answer is left out
+			if now := ready(); !slices.ContainsFunc(now, hasData) {
+				return fmt.Errorf("during the outage %v have taken the place of %v", now, earlier)
+			}
+			return nil
+		})
+		response, got := clustertest.Get(s, s.url())
+		if len(s.revisions()) != 1 {
+			s.Fatalf("during the outage the revisions are %v", s.revisions())
+		} else if string(got) == want {
+			return
+		}
+		from, report := response.Header.Get("Forktree-Instance"), s.Errorf
+		if from != "" && !hasData(from) && !strings.Contains(s.lines, "clone:") {
+			report = testenv.KnownBug(s, "J1880").Errorf
+		}
+		report("during the outage the quote of %q is %.40q", from, got)
+	}
 }
 
 func TestRollbackStartsNoReplicaWithAReplacedSecret(t *testing.T) {
@@ -55,9 +95,8 @@ func TestRollbackStartsNoReplicaWithAReplacedSecret(t *testing.T) {
 func TestRotationDuringAnOutageTakesNoDataFromRunningInstances(t *testing.T) {
 	withAKey(t, func(s *shop) {
 		s.run("deploy", s.dir)
-		s.holdAtGateway()
 		s.awaitQuote("first 5000revoked")
-		s.status.Store(http.StatusServiceUnavailable)
+		mustKeepQuoting := s.beginOutage()
 		s.setKey("current")
 		clustertest.Eventually(s, func() error {
 			if said := s.run("events"); !strings.Contains(said, "failed during the warm-up") && len(s.revisions()) == 1 {
@@ -65,9 +104,7 @@ func TestRotationDuringAnOutageTakesNoDataFromRunningInstances(t *testing.T) {
 			}
 			return nil
 		})
-		if got := s.quote(); got != "first 5000revoked" || len(s.revisions()) != 1 {
-			s.Errorf("during the outage the quote is %q, and the revisions are %v", got, s.revisions())
-		}
+		mustKeepQuoting("first 5000revoked")
 	})
 }
 

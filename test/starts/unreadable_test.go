@@ -21,14 +21,13 @@ func (s *shop) deployWithTLS(args ...string) {
 	s.Cleanup(s.prices.Close)
 	s.write(strings.ReplaceAll(s.lines, plain.Listener.Addr().String(), s.prices.Listener.Addr().String()))
 	s.run(append([]string{"deploy", s.dir, "-e", "NODE_TLS_REJECT_UNAUTHORIZED=0"}, args...)...)
-	s.holdAtGateway()
 	s.awaitQuote("first 5000revoked")
 }
 
 func TestErrorPageUnderTLSTakesNoDataFromAServerThatCarriesOn(t *testing.T) {
 	withAKey(t, func(s *shop) {
 		s.deployWithTLS()
-		s.status.Store(http.StatusServiceUnavailable)
+		mustKeepQuoting := s.beginOutage()
 		s.setKey("B")
 		clustertest.Eventually(s, func() error {
 			if said := s.run("events"); !strings.Contains(said, "the server starts without them") && len(s.revisions()) == 1 {
@@ -36,9 +35,7 @@ func TestErrorPageUnderTLSTakesNoDataFromAServerThatCarriesOn(t *testing.T) {
 			}
 			return nil
 		})
-		if got := s.quote(); got != "first 5000revoked" || len(s.revisions()) != 1 {
-			s.Fatalf("during the outage the quote is %.40q, and the revisions are %v", got, s.revisions())
-		}
+		mustKeepQuoting("first 5000revoked")
 		s.status.Store(0)
 		s.setKey("C")
 		s.awaitQuote("first 5000C")
