@@ -17,3 +17,6 @@ Deploying again, as the changelog asks, ends it.
 [M1](bug-m1-rotation-during-an-outage.md) back for every upgraded server. A second start with the former secret fails in both cases.
 So the running instances stay, and one `forktree snapshot` or deploy sets the standard.
 `TestReplicasWithNoRecordMayDoWithoutAHostThatTheyNeverReached` is an expected failure.
+
+**Not tried.** The upgrade restarts every replica, so the new nodes could record those starts. If no running replica has reached the host,
+a rotation takes no data from any. The publisher would have to ask every node, for which there is no message.

@@ -81,7 +81,8 @@ nothing that it may sell, so refusing buyers and selling withdrawn prices withou
 `TestRandomReleaseSchedules` now counts the limit from the replacement, and checks that no node goes back. It passed 3,000 new seeds from 5200001, once;
 183 of them had an interim revision.
 `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies` and `TestReleaseWaitsWhileMostInstancesAwaitTheOneBefore` show the wait.
-`TestFleetKeepsSellingThoughACopyOutlastsTheLimit` is an expected failure.
+`TestFleetKeepsSellingThoughACopyOutlastsTheLimit` is an expected failure. So is
+`TestFleetKeepsSellingThoughReleasesOutpaceCopiesThatNearTheLimit`, at 100 Mbit/s.
 
 **Judged too early.** `TestCopyInHandIsNamedAndEndsWithARollback` failed in a full run: the node never held a copy in hand. In six traced runs a copy of 25 s had 11.6% after 5 s where 11.3% was
 needed to keep it, since its first seconds bring little. That this was the failure is inferred from the margin. The rate now leaves out the first 2 s. The table above is from before that.

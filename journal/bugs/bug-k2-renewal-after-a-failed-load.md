@@ -28,4 +28,4 @@ exits has one failed start in its log for each such host and deploy.
 - a server that exits if it cannot connect, but takes an error page for its data, unless the page is far shorter.
 
 Refusing the first would stop every server with an optional host under TLS, and refusing the others every server whose data changes.
-`TestErrorUnderTLSThatIsExactlyAsLongAsTheDataIsDoubted` is an expected failure.
+`TestErrorUnderTLSFailsTheStartOfAServerThatIgnoresItsStatus` is an expected failure.

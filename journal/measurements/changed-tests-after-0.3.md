@@ -1,17 +1,34 @@
-# Tests that changed between 675cce2a and bebaf667
+# Tests that changed after 0.3, and what became of them
 
-Models that had not written the changes read them, and ran nothing. These are weaker in some way, and have not been put back.
+Models that had not written the changes read them, and named those that looked weaker. Another then put each back and ran it, or
+compared it with what had replaced it. That brought one bug to light, [J1880](../bugs/bug-j1880-replica-starts-without-its-data.md), which is open.
 
-| Test | What it no longer catches |
-|---|---|
-| `checkState`, in runtime/process | K45's saved group on a clone with no `User`. Only the image's test should excuse it. |
-| `TestRotationDuringAnOutageTakesNoDataFromRunningInstances` | It pins its instance. So it misses a planner that ends that one, and a replica that starts in the outage and answers without data. |
-| `TestOrdinaryDriversLogInAndARotationPublishesANewSnapshot` | A password that a crash leaves in a file which the restart removes. It should also search before the restart. |
-| K2's expected failure, in runtime/reads | A doubt satisfies it, though a doubted start may be published. |
-| `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies` | Its link went from 100 to 120 Mbit/s. At 100 it still loses 7.7%, which no test shows. |
-| T4's test, in sdk/postgres | A pool of two connections; it has three. |
-| J1308's test | A reset during an open loan. |
-| K73's test | A voter that gives up after 3 to 10 s. |
-| The scrub's test | The fixed case of a compacted record. |
-| `TestOnlyANodesLastInstanceStays…` | No row has the short notice. |
-| `TestConfirmedOrdersArriveOnceHoweverTheirInstanceStops` | Its function's `timeout` went from 1 to 5 minutes in every case. |
+## Put back
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestRotationDuringAnOutage…`, `TestErrorPageUnderTLS…` | They pinned their instance. | No pin, and an instance from before the outage must still run. If a replica that started in the outage gives the quote, that counts as J1880, which also has a test of its own. |
+| `checkState`, in runtime/process | K45's saved group on a clone with no `User` | Only the image's test excuses it. Passes. |
+| `TestOrdinaryDriversLogIn…` | A password in a file that a restart removes | It searches before the restart too. Passes. |
+| K2's expected failure | A doubt satisfied it. | It follows a doubt to its verdict, and has a longer error too. Both show the bug. |
+| `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies` | Its link of 100 Mbit/s | That case is an expected failure of J161, with the former limit of 0.1%. It lost 3.5%. |
+| T4's test | A pool of two connections | `TestOpenRowsOnBothOfTwoConnectionsLeaveRoomForASecondQuestion` passes. |
+| J1308's test | A reset during an open loan | `TestSettingThatAnotherClientResetsDuringALoanStaysReset` passes. Its pooler has one session, so that the reset meets the loan's. |
+| K73's test | A voter that gives up after 3 to 10 s | It waits 10 s. Passes. |
+| The scrub's test | A compacted record | Every row also runs after a real compaction. Passes. |
+| `TestOnlyANodesLastInstanceStays…` | The short notice | Three rows have it. Passes. |
+| `TestConfirmedOrdersArriveOnce…` | Its `timeout` of a minute | Back, and passes. The newer row `renewal` keeps 5 minutes, since its statements wait for over 30 s by design. |
+| `TestUploadThatIsCutShort…` | A small upload that is cut | `TestSmallUploadThatIsCutShortFailsAndRunsNothingInItsBody` passes. Since [R5](../bugs/bug-r5-a-queued-upload-outlived-its-client.md), it may also be refused as not begun. |
+| `TestFormat2CannotRewrite…` | A rollback of a record in the present format | `TestNoEarlierFormatCanRewriteWhatThisOneHasAdded` has that too, and asks for a format above 3. Passes. |
+| `TestDeploySaysWhatEveryCloneWouldDo` | Late calls and a buffered id, before 0.3 | Expected failures of K10; see [K55](../bugs/bug-k55-deploy-tests-lost-their-cases.md). |
+
+## Left as they are
+
+The behaviour changed on purpose, so the former test cannot pass.
+
+| Test | What changed | What holds it now |
+|---|---|---|
+| `TestACallOutlastsARequestThatWasAnswered…` | A timeout no longer ends a call that nothing ties to its request, since such guesses [lost orders](../bugs/bug-t2-flush-refused-after-timeout.md). So a server's call that does not pass the id on runs to its end. | `TestARequestsTimeoutEndsOnlyTheCallsThatItIsKnownToWaitFor` has an exact outcome for each clue, and for none. |
+| `TestStreamsDoNotKeepRoomThatIsNeeded` | An equal's claim [waits for the grace](../bugs/bug-n4-an-equal-cut-streams-at-once.md). | `TestStreamsLoseTheirGraceOnlyIfAHigherPriorityTakesTheirRoom` has the former case, and demands the room after the grace. |
+| `TestOnlyASampleCanMarkItsCalls` | A copied mark counts [after the sample's answer](../bugs/bug-z4-sample-mark-lost-after-answer.md) too. | `TestASamplesMarkGoesWithTheCallsThatCopyIt` demands that no other call has it. The gateway's tests show that a buyer's own is removed, in HTTP/1.1 and HTTP/2. |
+| runtime/process/reloads_test.go | A server that reloads, and was stored with no `max_age`, gets no clones at all. | `TestServerWithNoStatedAgeThatReloadsDataRunsAsReplicas`. Those replicas are subject to J1880, where the clone was refused. |

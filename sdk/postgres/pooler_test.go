@@ -26,7 +26,7 @@ func behindPgBouncer(t *testing.T, mode, more string) *node {
 	return behindPgBouncerWith(t, mode, more, "")
 }
 
-func behindPgBouncerWith(t *testing.T, mode, more, onConnecting string) *node {
+func behindPgBouncerWith(t *testing.T, mode, more, onConnecting string, lines ...string) *node {
 	n, program := newNode(t, 1), testenv.Tool(t, "pgbouncer")
 	dir, err := os.MkdirTemp("", "forktree-pooler-") // short enough for a socket
 	must(t, err)
@@ -38,6 +38,9 @@ func behindPgBouncerWith(t *testing.T, mode, more, onConnecting string) *node {
 	text := fmt.Sprintf("[databases]\npostgres = host=%s user=%s dbname=%s connect_query='SET search_path = shop; SET app.venue = arena%s'\n"+
 		"[pgbouncer]\nunix_socket_dir = %s\nauth_type = any\npool_mode = %s\n",
 		database.Host, database.User, n.fn.Name, onConnecting, dir, mode)
+	for _, line := range lines {
+		text += line + "\n"
+	}
 	if os.Getuid() == 0 {
 		text += "user = postgres\n"
 	}
@@ -198,6 +201,31 @@ func TestSettingThatAnotherClientOfAPoolerHasResetStaysReset(t *testing.T) {
 		n.onEverySession("SET search_path = shop")
 		for range 2 {
 			if got := ask(t, l, "SHOW search_path"); got != "shop" {
+				t.Fatalf("after %q the node has brought back %s", own, got)
+			}
+		}
+	}
+}
+
+func TestSettingThatAnotherClientResetsDuringALoanStaysReset(t *testing.T) {
+	n := behindPgBouncerWith(t, "transaction", "", "", "default_pool_size = 1")
+	l := n.start("r", false)
+	other, err := pgconn.Connect(t.Context(), n.pooler)
+	must(t, err)
+	defer other.Close(t.Context())
+	for _, own := range []string{"-- ping", "SELECT 1", "SET lock_timeout = 7"} {
+		n.asOther("SET search_path = archive")
+		loan, err := l.Conn(t.Context())
+		must(t, err)
+		run(t, loan, own)
+		// The reset waits for the only session, if the loan keeps that.
+		giveBack := time.AfterFunc(300*time.Millisecond, func() { loan.Close() })
+		must(t, other.Exec(t.Context(), "SET search_path = shop").Close())
+		if giveBack.Stop() {
+			must(t, loan.Close())
+		}
+		for _, got := range []string{ask(t, l, "SHOW search_path"), n.asOther("SHOW search_path")} {
+			if got != "shop" {
 				t.Fatalf("after %q the node has brought back %s", own, got)
 			}
 		}

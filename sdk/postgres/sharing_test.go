@@ -129,6 +129,21 @@ func TestBorrowersWithOpenRowsCanEachAskASecondQuestion(t *testing.T) {
 	pool.Close()
 }
 
+func TestOpenRowsOnBothOfTwoConnectionsLeaveRoomForASecondQuestion(t *testing.T) {
+	n := newNode(t, 2)
+	n.fn.Timeout = 30 * time.Second
+	lives := []*life{n.start("r", false), n.start("r", false)}
+	must(t, lives[0].Ping())
+	for _, l := range lives {
+		rows, err := l.Query("SELECT generate_series(1, 2)")
+		must(t, err)
+		defer rows.Close()
+	}
+	for _, l := range lives {
+		ask(t, l, "SELECT 1")
+	}
+}
+
 func TestConnKeepsItsSessionThoughItsRowsAreOpenBesideAnotherStatement(t *testing.T) {
 	l := newNode(t, 2).start("r", false)
 	conn, err := l.Conn(t.Context())

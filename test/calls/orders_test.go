@@ -56,6 +56,7 @@ var waysToStop = map[string]wayToStop{
 		adjust: func(fn *manifest.Function) {
 			fn.Clone = manifest.NewCloned(fn.Name).Clone
 			fn.Clone.MaxAge = time.Minute
+			fn.Timeout = 5 * time.Minute // the gate opens only after the renewal, at half of that age
 		},
 		stop: func(till) error { return nil },
 	},
@@ -162,7 +163,7 @@ func orderAndStop(t *testing.T, fn manifest.Function, artifact []byte, waysToFin
 		nodes = append(nodes, "s0-n0")
 	}
 	ledger.Grace, ledger.Deadline = manifest.MaxGrace, 3*time.Second
-	fn.Grace, fn.StreamGrace, fn.Deadline, fn.Timeout = manifest.MaxGrace, time.Second, 30*time.Second, 5*time.Minute // half of which statements wait for the gate
+	fn.Grace, fn.StreamGrace, fn.Deadline, fn.Timeout = manifest.MaxGrace, time.Second, 30*time.Second, time.Minute // half of which statements wait for the gate
 	fn.Quota, fn.Min, fn.Concurrency, fn.Calls = len(nodes), 0, 8, []string{"ledger"}
 	fn.AllowHosts = []string{s.host.Listener.Addr().String(), dbHost}
 	fn.Env = map[string]string{"HOST": s.host.URL, "DATABASE": "postgres://lab:lab@" + dbHost + "/postgres"}

@@ -146,19 +146,25 @@ except psycopg2.Error: answer = "failed"`), "failed"))
 	awaitRevision(2)
 	check(t, differs(python(t, gateway, `answer = both()`), "70 12"))
 
+	searchForPasswords := func() (shown string) {
+		t.Helper()
+		shown = run(t, cluster, "events") + run(t, cluster, "describe", fn.Name, "--json") + run(t, cluster, "secret", "list", "--json")
+		for _, password := range passwords {
+			if names := (heldFiles{}).add(cluster.Home()).search([][]byte{[]byte(password)}); len(names) > 0 || strings.Contains(shown, password) {
+				t.Errorf("a password is in a command's output, or in %v", names)
+			}
+		}
+		return shown
+	}
+	searchForPasswords() // in what the crash has left, which a restart may remove
+
 	// A node that does not answer may still have the former value, for all that the others know.
 	clustertest.Restart(t, cluster.Node("s0-n3"))
 	clustertest.Eventually(t, func() error {
 		return differs(strings.Contains(run(t, cluster, "secret", "list"), "no answer came"), false)
 	})
-	shown := run(t, cluster, "events") + run(t, cluster, "describe", fn.Name, "--json") + run(t, cluster, "secret", "list", "--json")
-	if strings.Contains(shown, "former_value_in\":[\"") || !strings.Contains(shown, "republished") {
+	if shown := searchForPasswords(); strings.Contains(shown, "former_value_in\":[\"") || !strings.Contains(shown, "republished") {
 		t.Errorf("after the rotation: %s", shown)
-	}
-	for _, password := range passwords {
-		if names := (heldFiles{}).add(cluster.Home()).search([][]byte{[]byte(password)}); len(names) > 0 || strings.Contains(shown, password) {
-			t.Errorf("a password is in a command's output, or in %v", names)
-		}
 	}
 }
 

@@ -73,6 +73,12 @@ func TestNoEarlierFormatCanRewriteWhatThisOneHasAdded(t *testing.T) {
 	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
 	a.publish(t, 1)
 	a.publish(t, 2)
+	mustBeGuarded := func(after string) {
+		var list [1]struct{ Format int }
+		if err := json.Unmarshal([]byte(a.getRaw(t, functionKey("f"))), &list); err != nil || list[0].Format <= 3 {
+			t.Errorf("after %s, the record has the format %d (%v)", after, list[0].Format, err)
+		}
+	}
 	for name, change := range map[string]func(){
 		"a release":  func() { a.publish(t, 3) },
 		"a rollback": func() { must(t, a.Rollback(ctx, Command{}, "f")) },
@@ -87,11 +93,11 @@ func TestNoEarlierFormatCanRewriteWhatThisOneHasAdded(t *testing.T) {
 	} {
 		a.asFormat3(t)
 		change()
-		var list [1]struct{ Format int }
-		if err := json.Unmarshal([]byte(a.getRaw(t, functionKey("f"))), &list); err != nil || list[0].Format <= 3 {
-			t.Errorf("after %s, the record has the format %d (%v)", name, list[0].Format, err)
-		}
+		mustBeGuarded(name)
 	}
+	a.publish(t, 4)
+	must(t, a.Rollback(ctx, Command{}, "f"))
+	mustBeGuarded("a release and its rollback")
 }
 
 func TestRollbackOrSetDuringAnUpgradeEndsNoOlderMember(t *testing.T) {

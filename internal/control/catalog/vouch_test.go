@@ -33,10 +33,15 @@ func loneVoterWithOldFolder(t *testing.T) (c *cluster, a *resident, old disk, re
 // mustHoldBack wants neither the voter's node nor a new one to get a view.
 func (c *cluster) mustHoldBack() {
 	c.t.Helper()
+	c.mustHoldBackFor(3 * time.Second)
+}
+
+func (c *cluster) mustHoldBackFor(wait time.Duration) {
+	c.t.Helper()
 	lone := c.voters[0]
 	eventually(c.t, "the voter to open or to wait", func() bool { return lone.isOpen() || strings.Contains(lone.output(), "--recover-catalog") })
 	config := nodeConfig{Name: "new", Addr: "127.0.0.1:0", Token: c.token, Join: []string{lone.config.Addr}}
-	catalog, peers, err := config.open(within(c.t, 3*time.Second), slog.New(slog.DiscardHandler))
+	catalog, peers, err := config.open(within(c.t, wait), slog.New(slog.DiscardHandler))
 	if err == nil {
 		client{catalog, peers}.stop()
 	}
@@ -101,7 +106,7 @@ func TestLoneVoterOnAnOldDiskWaitsForTheOneMemberThatKnowsBetter(t *testing.T) {
 	node.publish(t, 1)
 	node.stop()
 	c.restartOn(old)
-	c.mustHoldBack()
+	c.mustHoldBackFor(10 * time.Second)
 	c.killAll() // the disk is now the one that last answered
 	c.voters[0].start()
 	c.mustHoldBack()

@@ -287,6 +287,15 @@ func TestFleetKeepsSellingThoughReleasesOutpaceItsCopies(t *testing.T) {
 	}
 }
 
+// A copy takes 36 s, which leaves too little of takeover.Limit.
+func TestFleetKeepsSellingThoughReleasesOutpaceCopiesThatNearTheLimit(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J161")
+	if lost := lostPercent(t, outpaced(t, 100, 10, 114, 120)); lost > 0.1 {
+		bug.Errorf("%.1f%% of the buyers are lost", lost)
+	}
+}
+
 // A copy takes a minute, and the old revision must stop after takeover.Limit.
 func TestFleetKeepsSellingThoughACopyOutlastsTheLimit(t *testing.T) {
 	bug := testenv.KnownBug(t, "J161")

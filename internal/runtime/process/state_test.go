@@ -20,15 +20,13 @@ var documented = []string{
 
 func TestCloneHasItsParentsState(t *testing.T) {
 	bothWays(t, func(t *testing.T) {
-		warmUnruly(t, `import state; assert state.changes() == "", state.changes()`).checkState(t)
+		warmUnruly(t, `import state; assert state.changes() == "", state.changes()`).checkState(t, "")
 	})
 }
 
-func (s *subject) checkState(t *testing.T) {
-	// An image's User gets this saved group in a clone. Any other counts as a change.
-	const changes = `if os.getresgid()[2] == 2146435072: os.setresgid(-1, -1, os.getgid())
-answer = state.changes()`
-	for change := range strings.Lines(ask(t, s.clone(s.whole()), python(changes))) {
+// checkState has the clone run undo first, for a change that only this subject may have.
+func (s *subject) checkState(t *testing.T, undo string) {
+	for change := range strings.Lines(ask(t, s.clone(s.whole()), python(undo+"\nanswer = state.changes()"))) {
 		if name, _, _ := strings.Cut(change, ":"); !slices.Contains(documented, name) {
 			t.Error(change)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // deployUnruly is warmUnruly for a deploy that may warn or fail.
@@ -31,14 +32,23 @@ func deployUnruly(t *testing.T, before string, allowHosts []string, backgroundHo
 
 func TestDeploySaysWhatEveryCloneWouldDo(t *testing.T) {
 	t.Parallel()
+	bug := testenv.KnownBug(t, "K10")
 	const prelude = `import threading, sqlite3
 dial = lambda: socket.create_connection(("localhost", %d))
 hourly = lambda work: threading.Timer(3600, work).start()
+def send(line, body=""): dial().sendall(f"{line} HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+def ticking(work): threading.Thread(target=lambda: (time.sleep(3600), [time.sleep(1) for _ in range(8)], work())).start()
 `
 	for name, c := range map[string]struct {
 		code, refusal, warning string
 		listed, really         bool // really means that instances end with real calls
+		unseen                 bool // the deploy is expected to miss it
 	}{
+		"a call after some jitter":  {code: `hourly(lambda: threading.Timer(3, send, ["POST /payout"]).start())`, refusal: "background_hosts: [", unseen: true},
+		"a call after short sleeps": {code: `ticking(lambda: send("POST /payout"))`, refusal: "background_hosts: [", unseen: true},
+		"a buffered id":             {code: `id = os.urandom(16).hex(); hourly(lambda: send("POST /views", id))`, listed: true, refusal: "the same id", unseen: true},
+		"a fresh id, and a key":     {code: `hourly(lambda: send("POST /views", os.urandom(16).hex() + " 9f86d081884c7d659a2feaa0c55ad015"))`, listed: true},
+
 		"an outbox":                {code: `hourly(lambda: dial().sendall(b"refund"))`, refusal: "background_hosts: ["},
 		"one that is listed":       {code: `hourly(lambda: dial().sendall(b"refund"))`, listed: true},
 		"an old connection":        {code: `old = dial()`, refusal: "checked_connections: ["},
@@ -73,7 +83,9 @@ Handler.do_GET = lambda self: self.wfile.write(b"HTTP/1.1 200 OK\r\nSet-Cookie: 
 				listed = []string{host}
 			}
 			_, warnings, err := deployUnruly(t, fmt.Sprintf(prelude, port)+c.code, []string{host}, listed...)
-			if (err != nil) != (c.refusal != "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			if c.unseen && err == nil {
+				bug.Errorf("the deploy accepts %s", name)
+			} else if (err != nil) != (c.refusal != "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 				t.Errorf("got %v, want the refusal %q", err, c.refusal)
 			}
 			if said := strings.Join(warnings, "\n"); err == nil && (said != "") != (c.warning != "") || !strings.Contains(said, c.warning) {

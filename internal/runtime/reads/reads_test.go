@@ -2,6 +2,7 @@ package reads
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -139,13 +140,20 @@ func TestRevisionWithNoRecordFailsOnlyForAnOutage(t *testing.T) {
 	}
 }
 
-func TestErrorUnderTLSThatIsExactlyAsLongAsTheDataIsDoubted(t *testing.T) {
+func TestErrorUnderTLSFailsTheStartOfAServerThatIgnoresItsStatus(t *testing.T) {
 	bug, fn := testenv.KnownBug(t, "K2"), manifest.NewCloned("shop")
 	if fn.Start.Reads = underTLS(len(answer(200))).Accepted(nil); !fn.Start.Reads["host:1"].Answered {
 		t.Fatal("the first answer was not recorded")
 	}
-	if now := underTLS(len(answer(503))); now.WorseThan(fn) == "" && len(now.Doubts(fn)) == 0 {
-		bug.Errorf("the start would be published")
+	exitsWithoutItsHost := func(ctx context.Context) error {
+		From(ctx).Follow("host:1").End()
+		return errors.New("it has ended")
+	}
+	for name, size := range map[string]int{"as long as": len(answer(503)), "longer than": 500} {
+		now := underTLS(size)
+		if doubts := now.Doubts(fn); now.WorseThan(fn) == "" && (len(doubts) == 0 || now.TryWithout(t.Context(), doubts, exitsWithoutItsHost)) {
+			bug.Errorf("with an error %s the data, the start would be published", name)
+		}
 	}
 }
 

@@ -330,6 +330,24 @@ func TestWebSocketCarriesBytesOnlyOnceTheServerHasAgreed(t *testing.T) {
 	call(t, newShop(t, false, Options{}).Server, "GET /function/f/"+askForWebSocket).expect(t, "GET", 501, "streaming_unsupported")
 }
 
+// The close may be seen before the function begins, or after.
+func TestSmallUploadThatIsCutShortFailsAndRunsNothingInItsBody(t *testing.T) {
+	for _, forwarded := range []bool{false, true} {
+		s := newStreamShop(t, forwarded, Options{})
+		for pause := range 10 {
+			cut := call(t, s.Server, "POST /function/f/count HTTP/1.1\r\nHost: shop\r\nContent-Length: 2000000\r\n\r\n"+strings.Repeat(get, 3000))
+			time.Sleep(time.Duration(pause) * 100 * time.Microsecond)
+			_ = cut.CloseWrite()
+			status, says := http.StatusBadRequest, `"may_have_run":true`
+			if line, _ := cut.in.Peek(len("HTTP/1.1 400")); string(line) != "HTTP/1.1 400" {
+				status, says = hungUp.status, `"may_have_run":false`
+			}
+			cut.expect(t, "POST", status, says)
+			cut.expectEnd(t)
+		}
+	}
+}
+
 func TestUploadThatIsCutShortOrUnreadEndsItsConnection(t *testing.T) {
 	for _, forwarded := range []bool{false, true} {
 		s := newStreamShop(t, forwarded, Options{})

@@ -59,7 +59,7 @@ func TestScrubNoticesDamageThatNoChecksumCovers(t *testing.T) {
 			tx.UnsafePut(schema.Meta, schema.MetaConfStateName, []byte(`{"voters":[3]}`))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		test := func(t *testing.T, compacted bool) {
 			t.Parallel()
 			m := member{childConfig: childConfig{ID: 1, Voters: 1, Data: t.TempDir(), Quota: 4 << 20}}
 			born, err := genesis(t.TempDir(), 1)
@@ -75,6 +75,10 @@ func TestScrubNoticesDamageThatNoChecksumCovers(t *testing.T) {
 				_, err := m.server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte(key)})
 				must(t, err)
 			}
+			if compacted { // which takes a record that the scrub has seen
+				_, err := m.server.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: 4, Physical: true})
+				must(t, err)
+			}
 			db := m.server.Backend()
 			db.BatchTx().LockOutsideApply()
 			damage(db.BatchTx())
@@ -82,6 +86,8 @@ func TestScrubNoticesDamageThatNoChecksumCovers(t *testing.T) {
 			if _, err := m.capture(); (err == nil) != (name == "nothing") {
 				t.Errorf("the checkpoint ended with %v", err)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { test(t, false) })
+		t.Run(name+", compacted", func(t *testing.T) { test(t, true) })
 	}
 }
