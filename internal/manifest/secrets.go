@@ -42,7 +42,7 @@ type HeldSecrets struct {
 	// Replaced names those whose values here may have been revoked: another revision has started on a newer one,
 	// or this revision was given traffic after the change. The catalog fills it in.
 	Replaced []string `json:"replaced,omitempty"`
-	// Untried names those of Replaced whose values here are still valid, since nothing has started on a newer one yet.
+	// Untried names those of Replaced whose values here are still valid, since a revision with traffic has yet to start on a newer one.
 	Untried []string `json:"untried,omitempty"`
 	// Strict says that any deletion stops new instances. Formats before 4 let them start after one, and left no mark of it.
 	Strict bool `json:"strict,omitempty"`

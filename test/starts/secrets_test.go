@@ -266,3 +266,31 @@ func TestDeletedSecretGetsNoFurtherTrafficAndNeverComesBack(t *testing.T) {
 	s.setKey("fresh")
 	s.awaitQuote("first 5000fresh")
 }
+
+func TestRollbackIsRefusedIfASecretThatIsReadLaterWasDeleted(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secrets: [key]")
+	s.run("deploy", s.dir)
+	s.write("")
+	s.run("deploy", s.dir, "-e", "CODE=second")
+	s.run("secret", "delete", "key", "--force")
+	s.must(s.failsWith([]string{"rollback", "shop"}, "nothing was changed", "deleted secret key"))
+	s.setKey("B")
+	s.run("rollback", "shop")
+	s.awaitQuote("first 5000B")
+}
+
+func TestSecretThatOnlyNewerCodeTakesStopsNoOlderRevision(t *testing.T) {
+	withAKey(t, func(s *shop) {
+		s.run("deploy", s.dir)
+		s.setKey("invalid")
+		s.run("deploy", s.dir, "-e", "CODE=second", "-e", "ANY_KEY=1", "--traffic", "0")
+		s.run("scale", "shop", "3")
+		s.awaitQuote("first 5000revoked")
+		s.run("traffic", "shop", "2=100")
+		s.must(s.failsWith([]string{"rollback", "shop"}, "nothing was changed", "present value of key"))
+		s.awaitQuote("second 5000invalid")
+	})
+}

@@ -280,8 +280,16 @@ func successor(old Function, r Revision, percent *int) Function {
 }
 
 // noteReplacedSecrets tells the other revisions which of their secrets have a newer value that is known to work.
+// That may not hold for other code, so one that keeps traffic only tries the value.
 func (f *Function) noteReplacedSecrets(working *manifest.HeldSecrets) {
-	f.editSecrets(func(_ int64, spec manifest.Function) *manifest.HeldSecrets { return spec.Holds.ReplacedBy(working) })
+	f.editSecrets(func(number int64, spec manifest.Function) *manifest.HeldSecrets {
+		holds := spec.Holds.ReplacedBy(working)
+		if holds == spec.Holds || !f.hasShare(number) {
+			return holds
+		}
+		holds.Untried = slices.DeleteFunc(slices.Clone(holds.Replaced), spec.Holds.MayBeRevoked)
+		return holds
+	})
 }
 
 // editSecrets replaces what each of Revisions is known to hold.

@@ -255,7 +255,7 @@ func (c *Catalog) redirect(ctx context.Context, cmd Command, function string, ed
 		}
 		for _, r := range f.Revisions() {
 			was, _ := before.Numbered(r.Number)
-			if gone := view.DeletedSince(r.Spec); len(gone) > 0 && r.Percent > was.Percent {
+			if gone := slices.Concat(view.DeletedSince(r.Spec), view.unset(r.Spec)); len(gone) > 0 && r.Percent > was.Percent {
 				return fmt.Errorf("nothing was changed, because revision %d starts with the deleted secret %s; set that again first", r.Number, gone[0])
 			}
 		}

@@ -116,12 +116,20 @@ func (v *View) UsersOf(secret string) (functions []string) {
 
 // CheckSecrets fails for a function whose requests would fail for want of a secret.
 func (v *View) CheckSecrets(fn manifest.Function) error {
-	for _, name := range fn.SecretsUsed() {
-		if _, ok := v.Secrets[name]; !ok {
-			return fmt.Errorf("the manifest names the secret %s, which is not set; run `forktree secret set %[1]s` first", name)
-		}
+	if names := v.unset(fn); len(names) > 0 {
+		return fmt.Errorf("the manifest names the secret %s, which is not set; run `forktree secret set %[1]s` first", names[0])
 	}
 	return nil
+}
+
+// unset lists the secrets that a manifest names under any key, and that are not set.
+func (v *View) unset(fn manifest.Function) []string {
+	return slices.DeleteFunc(fn.SecretsUsed(), v.hasSecret)
+}
+
+func (v *View) hasSecret(name string) bool {
+	_, set := v.Secrets[name]
+	return set
 }
 
 // RotatedSince lists the secrets of which a revision's snapshot holds a former value.
@@ -144,10 +152,7 @@ func (v *View) DeletedSince(revision manifest.Function) []string {
 	if revision.Holds == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(revision.Holds.SetAt)), func(name string) bool {
-		_, set := v.Secrets[name]
-		return set
-	})
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(revision.Holds.SetAt)), v.hasSecret)
 }
 
 // Lacking lists those of DeletedSince without which no instance of the revision starts.

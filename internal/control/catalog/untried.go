@@ -31,7 +31,7 @@ func (v *View) holdsOnceItServes(spec manifest.Function, before Function) *manif
 }
 
 // Unproven lists the secrets whose present values a revision would have to start with if it gained
-// traffic, with no former one to return to, though no revision has started with them yet.
+// traffic, with no former one to return to, though no revision with its code has started with them yet.
 func (v *View) Unproven(f Function, r Revision) []string {
 	holds := r.Spec.Holds
 	if !f.hasShare(r.Number) {
@@ -39,7 +39,7 @@ func (v *View) Unproven(f Function, r Revision) []string {
 	}
 	return slices.DeleteFunc(v.RotatedSince(r.Spec), func(name string) bool {
 		return !holds.MayBeRevoked(name) || slices.ContainsFunc(f.Revisions(), func(other Revision) bool {
-			return other.Spec.Holds != nil && other.Spec.Holds.SetAt[name].Equal(v.Secrets[name].Updated)
+			return other.Code == r.Code && other.Spec.Holds != nil && other.Spec.Holds.SetAt[name].Equal(v.Secrets[name].Updated)
 		})
 	})
 }

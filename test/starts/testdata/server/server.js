@@ -3,7 +3,7 @@ const text = async (url) => (await fetch(url, { headers: { connection: 'close' }
 
 const fs = require('fs');
 if (fs.existsSync('/run/secrets/key')) process.env.KEY ??= fs.readFileSync('/run/secrets/key', 'utf8');
-if (process.env.KEY === 'invalid') process.exit(1);
+if (process.env.KEY === 'invalid' && !process.env.ANY_KEY) process.exit(1);
 if (process.env.KEY === 'hanging') process.env.START_MS = 600_000;
 
 text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
