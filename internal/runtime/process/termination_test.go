@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // The server hands its orders to a sender only some time after its SIGTERM. The sender has no handler, so a signal would end it.
@@ -23,6 +24,13 @@ def flush(*_):
     os._exit(0)
 sold = []
 signal.signal(signal.SIGTERM, flush)`
+	const launcher = `import os, signal, subprocess, sys, time
+script = subprocess.Popen(sys.argv[1:])
+def stop(*_):
+    time.sleep(0.5)
+    for pid in open(f"/proc/{script.pid}/task/{script.pid}/children").read().split() + [script.pid]: os.kill(int(pid), signal.SIGTERM)
+signal.signal(signal.SIGTERM, stop); script.wait()`
+	const underJobControl = "its child, under a trap with job control"
 	cases := map[string]func(*testing.T){}
 	for name, c := range map[string]struct{ script, before string }{
 		"its child":                                     {python + "server.py; true", child},
@@ -31,6 +39,11 @@ signal.signal(signal.SIGTERM, flush)`
 		"its child, under a first trap":                 {"trap true TERM; " + python + "server.py; true", child},
 		"its child, under a relay":                      {"bash -c '" + python + `server.py & trap "kill $!" TERM; wait; wait'; true`, child},
 		"its child, under a relay that keeps its input": {"bash -c '" + python + `server.py <&0 & trap "sleep 1; kill $!; wait" TERM; wait'; true`, child},
+		"its child, under a trap and a pipe":            {"exec bash -c 'trap true TERM; { " + python + "server.py; true; } | cat'", child},
+		"its child, under a launcher and a trap":        {"exec timeout --foreground 1h bash -c 'trap true TERM; " + python + "server.py; true'", child},
+		"its child, under a launcher that signals all":  {"exec " + python + `-c "$LAUNCHER" bash -c 'trap true TERM; ` + python + "server.py; true'", child},
+		"its child, under a relay with job control":     {"exec bash -c 'set -m; " + python + `server.py & trap "kill $!" TERM; until wait; do true; done'`, child},
+		underJobControl:                                 {"exec bash -c 'set -m; trap true TERM; " + python + "server.py; true'", child},
 		"one beside it":                                 {sender + " & " + python + "server.py; true", ""},
 	} {
 		for _, cloned := range []bool{false, true} {
@@ -42,6 +55,7 @@ signal.signal(signal.SIGTERM, flush)`
 while not os.path.exists("/tmp/outbox"): time.sleep(0.2)
 with socket.create_connection(("localhost", %d)) as host: host.sendall(open("/tmp/outbox", "rb").read())
 os.remove("/tmp/outbox"); time.sleep(600)`, port)
+				fn.Env["LAUNCHER"] = launcher
 				var in runtime.Instance
 				if cloned {
 					s := warm(t, fn, artifact)
@@ -52,8 +66,12 @@ os.remove("/tmp/outbox"); time.sleep(600)`, port)
 				}
 				expect(t, in, `sold.append(1); open("/tmp/order", "w").write("order")`, "")
 				in.Stop()
+				fatalf := t.Fatalf
+				if name == underJobControl {
+					fatalf = testenv.KnownBug(t, "J1827").Fatalf
+				}
 				if <-in.Gone(); in.CutOff() != "" {
-					t.Fatal(in.CutOff())
+					fatalf("%s", in.CutOff())
 				}
 				receipts.SetDeadline(time.Now().Add(time.Minute))
 				if got, err := io.ReadAll(must(receipts.Accept())); string(got) != "order" || err != nil {
