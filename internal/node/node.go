@@ -107,6 +107,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.closeOrLeave("the catalog", n.catalog)
+	n.transport.SetEpoch(func() string { return n.catalog.View().Epoch })
 
 	n.clock.Follow(ctx, wallclock.Config{Others: n.otherMembers, Dial: n.dialer(wallclock.Protocol), Log: n.Log})
 	n.loop = newLoop(n)

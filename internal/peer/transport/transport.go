@@ -51,6 +51,7 @@ type Transport struct {
 
 	mu        sync.Mutex // guards the fields below
 	handlers  map[string]func(net.Conn, string)
+	epoch     func() string
 	serverTLS *tls.Config        // offers exactly the handlers' protocols
 	wires     map[*wire]struct{} // open connections; nil once closed
 }
@@ -76,6 +77,7 @@ func New(config Config) (*Transport, error) {
 		closed:    make(chan struct{}),
 		intake:    intake{streams: map[*wire]*inflow{}},
 		handlers:  map[string]func(net.Conn, string){},
+		epoch:     func() string { return "" },
 		serverTLS: config.Credentials.ServerTLS(),
 		wires:     map[*wire]struct{}{},
 	}
@@ -98,6 +100,7 @@ func (t *Transport) Handle(proto string, handler func(conn net.Conn, peer string
 		delete(t.handlers, proto)
 	}
 	t.serverTLS = t.config.Credentials.ServerTLS()
+	t.serverTLS.GetConfigForClient = t.checkEpoch
 	t.serverTLS.NextProtos = namesOf(slices.Sorted(maps.Keys(t.handlers))...)
 }
 
@@ -125,6 +128,9 @@ func (t *Transport) dial(ctx context.Context, node, addr, proto string) (*Conn, 
 	}
 	config := t.config.Credentials.ClientTLS(node)
 	config.NextProtos = namesOf(withVersion(proto))
+	if proto == Mesh {
+		config.NextProtos = append(config.NextProtos, epochOffer+t.ownEpoch())
+	}
 	return handshake(ctx, tls.Client(w, config), w, true)
 }
 
