@@ -6,3 +6,9 @@ Open. Found by a model testing start scripts from outside. The command is `bash 
 **Promise.** A server gets SIGTERM after its last request. servers.md: a shell's foreground command gets one with the shell.
 
 **Cause.** `isInForeground` takes a process group of its own for a sign of the background. Under job control, every command has one.
+
+**What was tried.** Leaving the group out saved these orders. But it lost those of a sound script, which starts its server in the background
+under `set -m`, passes SIGTERM on and waits in a loop: that server got a second signal. In bash both scripts wait in the same system call,
+with the same flags and signal masks, and give the server the same input. Tracing the shell would show whether its trap has run, and was not built.
+
+**Test.** `TestProcessesThatAServerStillNeedsOutlastItsStartScript` has both scripts, the first as an expected failure.

@@ -19,4 +19,5 @@ by its files' inodes and times was considered, and misses a snapshot of the whol
 [nothing can show the loss](bug-j101-lone-voter-wholly-old.md). A machine that is put back with its memory, or whose folder has since run on
 another machine, still waits for only half. So does [a disk of 0.3](bug-j1709-upgrade-with-lone-voter-stops-sales.md) after a reboot.
 
-Open in those three cases, which have no test.
+Open in those three cases, where the promise's assumption does not suffice.
+`TestLoneVoterThatIsPutBackWithItsMemoryWaitsForTheOneMemberThatKnowsBetter` is the expected failure.
