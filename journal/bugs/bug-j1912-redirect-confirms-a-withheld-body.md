@@ -1,6 +1,6 @@
 # J1912: a client gets the server's 303 for a body that the node withheld
 
-Open. Found by a model testing the fixes from outside. It came with 6ea56135, the fix of K47.
+Found by a model testing the fixes from outside. It came with 6ea56135, the fix of K47.
 
 **Steps.** Deploy Python's `http.server` with a handler that says `Connection: keep-alive`, answers a `POST` with 303 to `/thanks`, and
 then reads and stores the body. Post 57 bytes of JSON that mention `HTTP/1.1`, ten times. All get the 303, and the server stores
@@ -10,3 +10,9 @@ then reads and stores the body. Post 57 bytes of JSON that mention `HTTP/1.1`, t
 success becomes a 502" (docs/servers.md).
 
 **Cause.** `client.send` takes only a status below 300 for a success. A 302 or 303 is how a form's success is usually told.
+
+**Fix.** Only a status of 400 or more is passed on without the body.
+
+**Test.** `TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest`.
+
+**Cost.** Such a server's redirect to a login page becomes a 502 too.

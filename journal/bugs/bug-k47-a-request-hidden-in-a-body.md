@@ -8,8 +8,8 @@ the same until it has them. So no rule for all servers can be right.
 
 **Fix.** The node finds out which kind it has. Before an instance's first body that may hide a request, it sends `ready` with another
 `ready` as its body. A server that answers twice is from then on sent such a request's head alone, and then one byte. It gets the
-rest only if it reads that byte before it begins to answer. Otherwise a status of 300 or more is passed on, and a success becomes a
-502, since it would confirm a body that never arrived.
+rest only if it reads that byte before it begins to answer. Otherwise a status of 400 or more is passed on, and any other becomes a
+502, since it may confirm a body that never arrived.
 
 **Test.** `TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest`, with Python. Without the fix it ran four hidden requests.
 

@@ -77,10 +77,11 @@ type client struct {
 	// skipsBodies, unless nil, reports the same of a server that reads further requests.
 	skipsBodies func() bool
 	// runsHiddenRequests, unless nil, reports whether "Connection: close" fails to prevent that.
-	runsHiddenRequests func(deadline time.Time) bool
+	// It moves the deadline by the time that it takes to find out.
+	runsHiddenRequests func(deadline *time.Time) bool
 	// connected, unless nil, is shown a new connection in HTTP/1.1 before the request is sent on it.
 	connected func(conn connection, deadline time.Time)
-	// workers, unless nil, takes the place of dial. excused, unless nil, hears of the time that their hooks have added to a request's.
+	// workers, unless nil, takes the place of dial. excused, unless nil, hears of the time that their hooks or a trial have added to a request's.
 	workers *hookedWorkers
 	excused func(time.Duration)
 }
@@ -90,12 +91,19 @@ func (c client) connect(t *terms) (connection, error) {
 	if c.workers == nil {
 		return c.dial(t.deadline)
 	}
-	was := t.deadline
-	conn, err := c.workers.dial(&t.deadline)
+	defer c.excuse(t, t.deadline)
+	return c.workers.dial(&t.deadline)
+}
+
+func (c client) isWary(t *terms) bool {
+	defer c.excuse(t, t.deadline)
+	return c.runsHiddenRequests != nil && c.runsHiddenRequests(&t.deadline)
+}
+
+func (c client) excuse(t *terms, was time.Time) {
 	if added := t.deadline.Sub(was); added > 0 && c.excused != nil {
 		c.excused(added)
 	}
-	return conn, err
 }
 
 type connection interface {
@@ -153,7 +161,7 @@ func (c client) exchange(ctx context.Context, dst []byte, request exchange.Reque
 	hides := x.uploads() || mayHideRequest(asked.Body)
 	x.open = !hides && endsOpen(asked.Body)
 	x.last = hides && !holds(c.readsOneRequest) && !holds(c.skipsBodies)
-	x.wary = x.last && c.runsHiddenRequests != nil && c.runsHiddenRequests(t.deadline)
+	x.wary = x.last && c.isWary(&x.terms)
 	if c.kept != nil && !hides && !x.open && x.inHead <= smallBody && x.Body == nil && asked.Method != http.MethodConnect {
 		x.id = rand.Text()
 		asked.Header = append(asked.Header, abi.Field{Name: idHeader, Value: x.id})
@@ -251,7 +259,7 @@ func (c client) send(ctx context.Context, dst []byte, trip roundTrip) (got reply
 		return reply{}, unanswered{err}
 	case err != nil:
 		return reply{}, unanswered{err}
-	case withheld && r.status < http.StatusMultipleChoices:
+	case withheld && !isRefusal(r.status):
 		return reply{}, unanswered{errBodyWithheld}
 	case x.last && r.unframed && r.couldChunk:
 		return reply{}, unanswered{errNoLength}
@@ -333,7 +341,7 @@ func (x *transfer) await(ctx context.Context, dst []byte, r *http1Response) (ans
 	began, over, decided := time.Now(), make(chan struct{}), make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(decided)
-		if x.uploads() && (x.upload == nil || !x.upload.ended.Load()) {
+		if x.upload != nil && !x.upload.ended.Load() {
 			x.dog.Cut(errHungUp)
 		} else if x.hangUps != nil && !x.open && x.hangUps.tell(began, over) {
 			x.from.told.Store(true)

@@ -23,16 +23,17 @@ const firstReadPause, lastReadPause = 50 * time.Microsecond, 10 * time.Milliseco
 var errBodyWithheld = errors.New("the server answered before it read a body that is streamed or looks like HTTP, and would have taken " +
 	"that for a request; read the body first, or obey Connection: close")
 
-// runsHiddenRequests tries the server once, with a ready request that has another as its body. It takes half of
-// the time until the deadline at most, and a server that has not answered by then is taken to do so for now.
-func (in *instance) runsHiddenRequests(deadline time.Time) bool {
+// runsHiddenRequests tries the server once, with a ready request that has another as its body. A server that
+// has not answered within half of the timeout is taken to do so for now.
+func (in *instance) runsHiddenRequests(deadline *time.Time) bool {
 	if known := in.runsHidden.Load(); known != nil {
 		return *known
 	}
-	t := terms{deadline: deadline.Add(-time.Until(deadline) / 2)}
-	if deadline.IsZero() {
-		t.deadline = time.Now().Add(in.fn.Timeout)
+	began := time.Now()
+	if !deadline.IsZero() {
+		defer func() { *deadline = deadline.Add(time.Since(began)) }()
 	}
+	t := terms{deadline: began.Add(in.fn.Timeout / 2)}
 	conn, err := in.client.connect(&t)
 	if err != nil {
 		return true
@@ -46,23 +47,26 @@ func (in *instance) runsHiddenRequests(deadline time.Time) bool {
 	if _, err := answers.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
 		return true
 	}
-	_ = conn.CloseWrite()
-	_ = conn.SetDeadline(time.Now().Add(min(probeLimit, time.Until(t.deadline))))
-	runs := hasSecondAnswer(io.LimitReader(answers, in.fn.MaxBodyBytes+maxHeaderBytes))
+	runs := skipAnswer(answers)
+	if runs {
+		const start = "HTTP/"
+		_ = conn.CloseWrite()
+		_ = conn.SetDeadline(time.Now().Add(probeLimit + 2*time.Since(began)))
+		next, _ := answers.Peek(len(start))
+		runs = string(next) == start
+	}
 	in.runsHidden.Store(&runs)
 	return runs
 }
 
-func hasSecondAnswer(from io.Reader) bool {
-	const start = "HTTP/"
-	answers := bufio.NewReader(from)
-	first, err := http.ReadResponse(answers, nil)
-	if err != nil {
+// skipAnswer reports whether it has read one to its end.
+func skipAnswer(from *bufio.Reader) bool {
+	answer, err := http.ReadResponse(from, nil)
+	if err != nil || abi.IsEventStream(answer.Header.Get("Content-Type")) {
 		return false
 	}
-	_, _ = io.Copy(io.Discard, first.Body) // after an error there is nothing more
-	next, _ := answers.Peek(len(start))
-	return string(next) == start
+	_, err = io.Copy(io.Discard, answer.Body)
+	return err == nil
 }
 
 // offerBody sends the head alone, and then one byte. It reports whether the server has read that byte before

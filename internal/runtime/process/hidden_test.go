@@ -1,8 +1,10 @@
 package process_test
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
@@ -11,15 +13,17 @@ import (
 )
 
 // Python's server goes on after "Connection: close" if a handler says "keep-alive". It has one thread, so /ran follows all else.
-const serverThatKeepsAlive = `import http.server
+// It is slow to answer the trial.
+const serverThatKeepsAlive = `import http.server, time
 ran = []
 class Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     def do_GET(self):
         if self.path == "/refund": ran.append(self.path)
+        if self.path == "/slowly" or self.path == "/" and self.headers["Connection"] == "close": time.sleep(1)
         body = self.rfile.read({"/reads": int(self.headers.get("Content-Length", 0)), "/peeks": 2}.get(self.path, 0))
         if self.path == "/ran": body = "".join(ran).encode()
-        self.send_response(403 if self.path == "/refuses" else 200)
+        self.send_response({"/refuses": 403, "/thanks": 303}.get(self.path, 200))
         self.send_header("Connection", "keep-alive")
         self.send_header("Content-Length", len(body))
         self.end_headers()
@@ -42,7 +46,7 @@ func TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest(t *testing.T) {
 	for uri, want := range map[string]struct {
 		body string
 		err  error
-	}{"/ignores": {"", runtime.ErrBadResponse}, "/refuses": {}, "/reads": {hiddenRefund, nil}} {
+	}{"/ignores": {"", runtime.ErrBadResponse}, "/thanks": {"", runtime.ErrBadResponse}, "/refuses": {}, "/reads": {hiddenRefund, nil}} {
 		streamed, rest := uploading(uri, hiddenRefund, int64(len(hiddenRefund)))
 		rest.Writer.Close()
 		for _, r := range []exchange.Request{{Head: request("POST", uri, hiddenRefund)}, streamed} {
@@ -60,6 +64,37 @@ func TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest(t *testing.T) {
 	if ran := ask(t, in, request("GET", "/ran", "")); ran != "" {
 		t.Errorf("the server ran %s", ran)
 	}
+}
+
+func TestClientMayLeaveWhileItsBodyIsWithheld(t *testing.T) {
+	t.Parallel()
+	in := startServerThatKeepsAlive(t)
+	ask(t, in, request("POST", "/reads", hiddenRefund))
+	ctx, leave := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer leave()
+	upload, _ := uploading("/slowly", "half", 8)
+	if _, err := tryExchange(ctx, in, upload); !errors.Is(err, runtime.ErrBadResponse) {
+		t.Errorf("it ended with %v", err)
+	}
+	ask(t, in, request("GET", "/", ""))
+}
+
+// Its answer to the trial, the only request to / that has a request in it, and its handler together outlast the timeout.
+const serverThatIsSlowAtReady = `import http.server, time
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        if b"HTTP/" in self.rfile.read(int(self.headers.get("Content-Length", 0))): time.sleep(6 if self.path == "/import" else 4.5)
+        self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: 0\r\n\r\n")
+    do_POST = do_GET
+http.server.HTTPServer(("127.0.0.1", 8080), Handler).serve_forever()`
+
+func TestTrialForHiddenRequestsTakesNoneOfARequestsTime(t *testing.T) {
+	t.Parallel()
+	fn, artifact := processtest.Unruly(t)
+	fn.Command, fn.Timeout = []string{"/usr/bin/python3", "-c", serverThatIsSlowAtReady}, 10*time.Second
+	fn.Deadline = fn.Timeout
+	s := packaged(t, fn, artifact)
+	ask(t, s.replica(s.whole()), request("POST", "/import", hiddenRefund))
 }
 
 func TestServerThatReadsPartOfABodyAndIgnoresCloseRunsNoHiddenRequest(t *testing.T) {

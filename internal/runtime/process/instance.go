@@ -165,9 +165,7 @@ func (in *instance) serve(ctx context.Context, dst []byte, request exchange.Requ
 	}
 	deadline := time.Now().Add(in.fn.Timeout)
 	c := in.client
-	if c.workers != nil {
-		c.excused = func(hook time.Duration) { deadline = deadline.Add(hook); open.StopClock() }
-	}
+	c.excused = func(added time.Duration) { deadline = deadline.Add(added); open.StopClock() }
 	c.kept, c.direct = in.kept, whole && !abi.IsSample(request.Head)
 	c.skims = c.skims && whole && !c.direct
 	by := in.newAnswerer()
