@@ -34,3 +34,5 @@ placement of rights makes up for.
 
 **Not shown on real processes.** On three cores that were 82% to 94% busy, seeds 1 to 5 of `lost-site-chain-6` lost 0.81%, 4.65%, 0.32%, 0% and
 0%. Seed 2 lost 1.76% in a second run. A comparison with the old code timed out, and the 32 machines were not run again.
+
+**Streams.** A recall cuts none within its grace: the right moves only after that (`TestRecallOfRightsWaitsForTheGraceOfStreams`).

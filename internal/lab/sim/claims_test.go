@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/calendar"
 	rules "github.com/forktree/forktree/internal/plan/node"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -377,7 +378,19 @@ func TestFullSitesGetTheImageThatEverySiteAsksFor(t *testing.T) {
 	}
 }
 
-// randomMarket draws a chain of calls beside another function, with priorities, a minimum, a hold and a window, and drains a node
+// openStreams gives one to each of a function's ready instances. Only the end of its grace ends it.
+func (w *world) openStreams(function int, grace time.Duration) {
+	for n := range w.nodes {
+		for _, in := range n.deployments[function].instances {
+			if in.Ready {
+				in.Streams, in.StreamGrace = pool.StatedStreams(3000), grace
+				in.pool.core.OpenStream(&in.Instance)
+			}
+		}
+	}
+}
+
+// randomMarket draws a chain of calls beside another function, with priorities, a minimum, a hold, a window and streams, and drains a node
 // or loses a site. Whatever is still short 30 s later must be named as unmet, and nothing may be if there is room for all.
 func randomMarket(t *testing.T, seed uint64) (flaws []string) {
 	r := rand.New(rand.NewPCG(seed, 67))
@@ -402,6 +415,8 @@ func randomMarket(t *testing.T, seed uint64) (flaws []string) {
 		w.notifyAll()
 	})
 	w.atSecond(4+7*r.Float64(), pick(r, w.loseSite, func() { w.machines[0].node.drain() }))
+	streamed, grace := r.IntN(4), pick(r, 5*time.Second, 15*time.Second) // which leaves time to meet the claims
+	w.atSecond(2+4*r.Float64(), func() { w.openStreams(streamed, grace) })
 	roomy := false
 	w.atSecond(44, func() {
 		room, claimed := 0, 0

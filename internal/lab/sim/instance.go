@@ -275,9 +275,21 @@ func (in *instance) thaw() {
 // HasWholeImage and the next five implement instances.Process. Costs.HandOver stands for the lining up of requests.
 func (in *instance) HasWholeImage() bool    { return in.image.whole }
 func (in *instance) TakesNext() bool        { return false }
-func (in *instance) Retiring()              {}
-func (in *instance) GivesStreamsTime() bool { return false }
-func (in *instance) CutStreamsShort()       {}
+func (in *instance) CutStreamsShort()       { in.cutStreamsAfter(0) }
+func (in *instance) GivesStreamsTime() bool { return in.Retired != "" && in.Streams.Open() > 0 }
+func (in *instance) Retiring()              { in.cutStreamsAfter(in.StreamGrace) }
+
+func (in *instance) cutStreamsAfter(grace time.Duration) {
+	if in.Streams.Open() == 0 {
+		return
+	}
+	in.pool.after(grace, func() {
+		for in.Streams.Open() > 0 {
+			in.Streams.Closed()
+			in.StopIfDone()
+		}
+	})
+}
 
 func (in *instance) StopIfDone() {
 	if in.Retired != "" && !in.Occupied() {

@@ -63,3 +63,24 @@ func TestYoungStreamGetsItsGraceThoughTheLoadNeedsEveryInstance(t *testing.T) {
 		}
 	})
 }
+
+func TestRecallOfRightsWaitsForTheGraceOfStreams(t *testing.T) {
+	for recalled := 1; recalled <= 2; recalled++ {
+		inHall(t, hall{}, 1, 2, func(t *testing.T, h *hall) {
+			grace := serverSource("room", 1).Function.StreamGrace
+			h.pool.SetTarget(2)
+			time.Sleep(time.Second)
+			first, second := endOf(h.get(0, "/events").Body), endOf(h.get(1, "/events").Body)
+			h.pool.BeginGift(map[string]int{"peer": recalled}, true)
+			h.pool.SetFleet(plan.Outlook{NoneReady: recalled == 2, FleetHeld: 2, FleetWanted: 2})
+			for began := time.Now(); time.Since(began) < grace; time.Sleep(time.Second) {
+				if h.pool.SetTarget(2); len(first)+len(second) > 0 || h.pool.Covered() {
+					t.Fatalf("%v after %d were recalled, a stream or its right is gone", time.Since(began), recalled)
+				}
+			}
+			if time.Sleep(time.Second); !h.pool.Covered() {
+				t.Errorf("the %d rights are not free after the grace", recalled)
+			}
+		})
+	}
+}
