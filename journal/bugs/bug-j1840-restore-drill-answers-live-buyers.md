@@ -14,7 +14,7 @@ epoch. `Mesh.Accept` takes the newest connection under a name for that node, so 
 
 **Fix.** A node names its epoch in the handshake of the mesh, and one of another epoch refuses it.
 
-**Test.** `TestBackupThatIsRestoredElsewhereStaysOutOfTheMesh`.
+**Test.** `TestNodeOfAnotherEpochStaysOutOfTheMesh`.
 
 **Cost and limits.** After a loss is accepted, a node makes no new connection of the mesh until it has heard of the new epoch. Live nodes of 0.3
 do not look at it. The copy still holds the join token, so a command that is given there and names a live node can reach it.

@@ -16,3 +16,5 @@ added was not measured.
 
 **Not fixed.** The test in effect times a scale-out. A longer deadline would pass a site that first waits for the wrong holder, so it would not be
 as strict. The test is unchanged, and can fail at about ten runnable threads for each core.
+
+Open. `TestSaleFromNoInstanceLosesNoBuyerOnStarvedCores` is the expected failure, on simulated cores. It does not tell slow copies from slow requests.
