@@ -1,0 +1,23 @@
+# J1921: a release at a full quota keeps half of the instances out of service while buyers are refused
+
+Open. Found by a model testing the fixes from outside. It is a regression since 191e63c5, in the code of 8bc67be7.
+
+## Steps
+
+1. On three nodes, deploy replicas with `quota: 6`, `min: 6` and `concurrency: 4`. They start in 0.2 s, and a request takes 400 ms.
+2. Open one event stream on each instance, send 3 requests a second, and deploy again.
+3. Eight seconds later send 42 a second, which is 70% of what six instances answer.
+
+Three instances serve, and three each wait for their one stream. A third of the buyers get 429 until `stream_grace` is over, about
+25 s later. With no streams, or at 191e63c5, at most one in 600 is refused. A `rollback` does not bring the three back either,
+though they are then of the main revision.
+
+## Promise
+
+docs/promises.md, 4: no instance that a held total or a `min` needs is stopped before a successor is ready. docs/releasing.md lets
+half wait out of service only "if half of the instances can carry the load". K28 needs a start that outlasts `deadline`.
+
+## Cause
+
+`HalfSuffices` is asked only when an instance is retired as `Ahead`. `streamsHadTheirTime` then goes by that cause alone, so
+`hurryStreams` cuts nothing when the load rises. Only a `Surplus` instance is ever reinstated.
