@@ -1,6 +1,6 @@
 # J1914: the trailer of a refused upload ends its HTTP/2 connection, with the other requests on it
 
-Open. Found by a model testing the fixes from outside. It shows at 191e63c5 too.
+Found by a model testing the fixes from outside. It shows at 191e63c5 too.
 
 **Steps.** Deploy a Node.js server that answers uploads with 401 at once, and a purchase after 4 s. Over a link with a round trip of
 80 ms, send a purchase and, on the same connection, uploads that end in an announced trailer after 0.3 to 1.5 s. The client gets
@@ -11,3 +11,8 @@ GOAWAY with PROTOCOL_ERROR, and the purchase no answer. Without trailers it gets
 **Cause.** The gateway resets an upload half a second after its refusal. A trailer that crosses that reset is a HEADERS frame for a
 closed stream, which RFC 9113, section 5.1, says to discard. `processHeaders` of net/http takes it for a new stream with too low an id,
 and ends the connection. `h2Rewriter` passes it on.
+
+**Fix.** The rewriter remembers the last 250 streams that were reset, and drops their trailers. It learns of a reset as that is written,
+so a trailer that arrives between net/http's decision and its write still ends the connection. That gap was a whole round trip.
+
+**Test.** `TestTrailerThatCrossesAResetLeavesItsConnectionOpen`.

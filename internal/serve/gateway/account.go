@@ -276,5 +276,5 @@ func (a *account) hold(bytes int64) bool {
 	b := a.budget
 	b.add(more)
 	short := b.held.Load() > b.limit.Load() || bytes > smallRequest && b.tight()
-	return b.admits(bytes) && !(short && a.ofHog())
+	return b.admits(bytes) && !(short && a.isOverShare())
 }

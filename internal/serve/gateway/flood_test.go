@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -61,5 +62,23 @@ func TestStreamsFromManyAddressesLeaveABuyerRoom(t *testing.T) {
 	}
 	if room.invites(0) || !room.invites(addresses) {
 		t.Errorf("the flood is invited: %v, and the buyer: %v", room.invites(0), room.invites(addresses))
+	}
+}
+
+func TestOneOfManyHeavyClientsIsRefusedAndKeepsItsConnection(t *testing.T) {
+	p := newPrinter(t, Options{Memory: 16 << 20})
+	b, own := p.budget, p.budget.shareOf(clientBy(nil, netip.MustParseAddr("127.0.0.1")))
+	f := frameTo(t, p.Server, 1<<20)
+	f.ask("GET", "/function/f/wait", true)
+	await(t, "it runs", func() bool { return p.waiting.Load() == 1 })
+	for i, owner := 0, own; !b.strained(); i, owner = i+1, b.shareOf(fair.Client(i)) {
+		if i == 0 || owner != own {
+			b.noteCaller(owner)
+			defer b.close(b.enter(&account{owner: owner}, 1<<20))
+		}
+	}
+	f.ask("GET", "/function/f/cart", true)
+	if got := f.outcome(); got != "429" {
+		t.Errorf("got %s", got)
 	}
 }

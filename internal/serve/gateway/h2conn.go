@@ -135,6 +135,7 @@ func (h *h2Conn) receive(p []byte) (int, error) {
 }
 
 func (h *h2Conn) Write(p []byte) (int, error) {
+	h.rewritten.noteResets(p)
 	n, err := h.out.Write(h.unread.wrote(p))
 	return min(n, len(p)), err
 }

@@ -50,3 +50,16 @@ func TestFaultyHeaderInHTTP2CostsWhatTheProtocolSays(t *testing.T) {
 		}
 	}
 }
+
+func TestTrailerThatCrossesAResetLeavesItsConnectionOpen(t *testing.T) {
+	f := frameTo(t, newShop(t, false, Options{}).Server, 1<<20)
+	f.ask("POST", "/function/none/", false)
+	if got := f.outcome() + " " + f.outcome(); got != "404 reset" {
+		t.Fatalf("got %s", got)
+	}
+	f.WriteHeaders(http2.HeadersFrameParam{StreamID: f.lastID, BlockFragment: []byte("\x00\x03sum\x017"), EndHeaders: true, EndStream: true})
+	f.ask("GET", "/function/none/", true)
+	if got := f.outcome(); got != "404" {
+		t.Errorf("the next request got %s", got)
+	}
+}

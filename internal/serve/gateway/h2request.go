@@ -44,8 +44,8 @@ func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
 	s := newH2Request(h, w, r)
 	budget := c.server.budget
 	// Nothing may wait between this look at the budget and the charge.
-	s.ofHog = budget.nearlyFull() && budget.isHog(c.owner, 0)
-	if s.ofHog && budget.strained() { // as a new connection of its would be
+	s.ofHog = budget.nearlyFull() && budget.isOverShare(c.owner, 0)
+	if s.ofHog && budget.strained() && budget.isHog(c.owner, 0) { // as a new connection of its would be
 		h.Close()
 		return false
 	}

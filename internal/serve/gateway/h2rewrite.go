@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -31,6 +33,10 @@ type h2Rewriter struct {
 	decoder *hpack.Decoder
 	encoder *hpack.Encoder
 	block   bytes.Buffer // the encoder's output
+
+	mu      sync.Mutex // guards the rest
+	written frameScanner
+	resets  []uint32 // the last h2Streams streams that net/http has reset
 }
 
 func newH2Rewriter(from io.Reader) *h2Rewriter {
@@ -40,7 +46,7 @@ func newH2Rewriter(from io.Reader) *h2Rewriter {
 }
 
 func (r *h2Rewriter) Read(p []byte) (n int, err error) {
-	if r.ready == nil && r.passing == 0 {
+	for r.ready == nil && r.passing == 0 {
 		if err := r.nextFrame(); err != nil {
 			return 0, err
 		}
@@ -93,10 +99,30 @@ func (r *h2Rewriter) rewriteHeader(framer *http2.Framer) error {
 	}
 	header, wrap := frame.(*http2.MetaHeadersFrame), wrapHead
 	if len(header.PseudoFields()) == 0 {
+		if r.wasReset(header.StreamID) { // net/http would take it for a new stream's head, and end the connection
+			return nil
+		}
 		wrap = wrapTrailer
 	}
 	first := http2.HeadersFrameParam{StreamID: header.StreamID, EndStream: header.StreamEnded(), Priority: header.Priority}
 	return r.writeHeader(framer, first, wrap(header))
+}
+
+// noteResets takes what net/http writes.
+func (r *h2Rewriter) noteResets(p []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.written.scan(p, func(f frameStart) {
+		if f.kind() == http2.FrameRSTStream && !slices.Contains(r.resets, f.stream()) {
+			r.resets = append(r.resets[max(0, len(r.resets)+1-h2Streams):], f.stream())
+		}
+	})
+}
+
+func (r *h2Rewriter) wasReset(stream uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.resets, stream)
 }
 
 // malformedFields have their stream reset.

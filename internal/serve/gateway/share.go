@@ -13,7 +13,7 @@ const (
 	shares = 8192
 	// A client that holds more than one part in hogOneIn of the budget is a hog.
 	hogOneIn = 8
-	// A client is heavy if it holds more than a browser with six connections does. See hogsFrom.
+	// A client is heavy if it holds more than a browser with six connections does. See shareOfLimit.
 	heavyBytes = 512 << 10
 	// companyTime is how long a node believes that it has more than one client.
 	companyTime = 30 * time.Second
@@ -33,9 +33,9 @@ func (b *Budget) addTo(s *share, bytes, connections int64) {
 	}
 }
 
-// hogsFrom returns how much of a limit makes a hog. With many heavy clients that is less, so that
-// together they leave half to the others, however they divide a flood among their addresses.
-func hogsFrom(limit int64, isHeavy bool, heavyClients int64) int64 {
+// shareOfLimit returns how much of a limit a client may hold before it is refused. With many heavy clients that is
+// less, so that together they leave half to the others, however they divide a flood among their addresses.
+func shareOfLimit(limit int64, isHeavy bool, heavyClients int64) int64 {
 	if isHeavy {
 		return limit / max(hogOneIn, 2*heavyClients)
 	}
@@ -53,12 +53,19 @@ func (b *Budget) noteCaller(s *share) {
 
 // isHog reports whether a client holds too much, beside that many bytes of the request
 // in question. One that is alone may have it all, as it may be a balancer that nobody has named.
-func (b *Budget) isHog(s *share, beside int64) bool {
+func (b *Budget) isHog(s *share, beside int64) bool { return b.exceeds(s, beside, 0) }
+
+// isOverShare is isHog, but may also hold for every client of a crowd. So it is a reason to refuse more, and never to end what has begun.
+func (b *Budget) isOverShare(s *share, beside int64) bool {
+	return b.exceeds(s, beside, b.heavy.Load())
+}
+
+func (b *Budget) exceeds(s *share, beside, heavy int64) bool {
 	if s == nil {
 		return false
 	}
-	held, heavy := s.held.Load()-beside, b.heavy.Load()
-	over := func(has, limit int64) bool { return has > hogsFrom(limit, held > heavyBytes, heavy) }
+	held := s.held.Load() - beside
+	over := func(has, limit int64) bool { return has > shareOfLimit(limit, held > heavyBytes, heavy) }
 	return (over(held, b.limit.Load()) || over(s.connections.Load()-1, b.maxConnections)) && int64(time.Since(b.born)) < b.companyUntil.Load()
 }
 
@@ -77,4 +84,10 @@ func (a *account) ofHog() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.budget.isHog(a.owner, a.held)
+}
+
+func (a *account) isOverShare() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.budget.isOverShare(a.owner, a.held)
 }

@@ -46,7 +46,7 @@ type streamRoom struct {
 
 type usage struct{ bytes, descriptors int64 }
 
-// isHeavy reports whether that is more than one buyer's streams hold. See hogsFrom.
+// isHeavy reports whether that is more than one buyer's streams hold. See shareOfLimit.
 func (u usage) isHeavy() bool { return u.bytes > 8<<20 || u.descriptors > 64 }
 
 // An openStream is one exchange's place in the room.
@@ -80,19 +80,23 @@ func (r *streamRoom) sixteenths(u usage) int64 {
 }
 
 // hasRoom reports whether the room is less full than that, for a hog or for another client.
-func (r *streamRoom) hasRoom(client fair.Client, forHog, forOthers int64) bool {
+func (r *streamRoom) hasRoom(client fair.Client, isHog func(fair.Client) bool, forHog, forOthers int64) bool {
 	fullness := r.fullness.Load()
 	if fullness < forHog || fullness >= forOthers {
 		return fullness < forHog
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.isHog(client)
+	return !isHog(client)
 }
 
-func (r *streamRoom) isHog(client fair.Client) bool {
+// isHog and isOverShare are as a Budget's.
+func (r *streamRoom) isHog(client fair.Client) bool       { return r.exceeds(client, 0) }
+func (r *streamRoom) isOverShare(client fair.Client) bool { return r.exceeds(client, r.heavy) }
+
+func (r *streamRoom) exceeds(client fair.Client, heavy int64) bool {
 	u := r.clients[client]
-	return u.bytes >= hogsFrom(r.limit, u.isHeavy(), r.heavy) || u.descriptors >= hogsFrom(r.budget.maxConnections, u.isHeavy(), r.heavy)
+	return u.bytes >= shareOfLimit(r.limit, u.isHeavy(), heavy) || u.descriptors >= shareOfLimit(r.budget.maxConnections, u.isHeavy(), heavy)
 }
 
 // crowded is false while every client is invited.
@@ -100,12 +104,12 @@ func (r *streamRoom) crowded() bool { return r.fullness.Load() >= refuseHogStrea
 
 // invites reports whether a client may ask for another stream.
 func (r *streamRoom) invites(client fair.Client) bool {
-	return r.hasRoom(client, refuseHogStreamsAt, refuseStreamsAt)
+	return r.hasRoom(client, r.isOverShare, refuseHogStreamsAt, refuseStreamsAt)
 }
 
 // admits reports whether there is room for a stream that a function has begun.
 func (r *streamRoom) admits(client fair.Client) bool {
-	return r.hasRoom(client, dropHogStreamsAt, dropStreamsAt)
+	return r.hasRoom(client, r.isHog, dropHogStreamsAt, dropStreamsAt)
 }
 
 func (r *streamRoom) enter(s *openStream) {
