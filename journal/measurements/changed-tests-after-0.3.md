@@ -32,3 +32,17 @@ The behaviour changed on purpose, so the former test cannot pass.
 | `TestStreamsDoNotKeepRoomThatIsNeeded` | An equal's claim [waits for the grace](../bugs/bug-n4-an-equal-cut-streams-at-once.md). | `TestStreamsLoseTheirGraceOnlyIfAHigherPriorityTakesTheirRoom` has the former case, and demands the room after the grace. |
 | `TestOnlyASampleCanMarkItsCalls` | A copied mark counts [after the sample's answer](../bugs/bug-z4-sample-mark-lost-after-answer.md) too. | `TestASamplesMarkGoesWithTheCallsThatCopyIt` demands that no other call has it. The gateway's tests show that a buyer's own is removed, in HTTP/1.1 and HTTP/2. |
 | runtime/process/reloads_test.go | A server that reloads, and was stored with no `max_age`, gets no clones at all. | `TestServerWithNoStatedAgeThatReloadsDataRunsAsReplicas`. Those replicas are subject to J1880, where the clone was refused. |
+
+## The last fixes, from 191e63c5
+
+A model that had not written these changes read them against the old versions, and ran nothing. Those that are not listed only
+gained cases, followed a new signature, or went from an expected failure to an assertion. The tests that were put back for K50, K52,
+K53 and K58 to K64 are that reader's own, and have had no second reading.
+
+| Test | Verdict |
+|---|---|
+| `TestServerEndsTheHalfSentTurnOfAFrozenNode` | Stricter in its fault and its cases, and it asserts. **Weaker in time:** 30 s, where the expected failure gave 4 s. |
+| `TestCalleeRunsThoughItsCallersMinFillsTheRoom` | It now asserts that nothing is lost. **The `min` may dip,** since the product now lends a callee one place. Its first case, of two nodes, is gone. |
+| `TestServerThatReadsNoBodyAndIgnoresClose…` | Stricter, on a real server. It wants an error where such a server's success had been passed on, since the body is now withheld. |
+| `TestRotationDuringAnOutage…`, `TestErrorPageUnderTLS…` | Stricter for clones and for instances from before the outage. A later replica's wrong quote counts as J1880, and fails nothing. |
+| gateway/unknowable_test.go, and K17's test | Each case has a successor on real sockets or nodes. K19's stops the entry node until after the bound, so it could not show a fix. |
