@@ -53,6 +53,9 @@ type Place struct {
 	Usable    int // the most that it has the image and the rights for
 	Most      int // the most that it could run if it had the node to itself
 
+	WithSuccessor int  // that it needs to start a slow instance before it ends the one which that replaces
+	Canary        bool // runs here, which takes a second instance
+
 	InstanceBytes int64
 	ImageBytes    int64 // that the first instance takes as well, and the last frees
 }
@@ -153,6 +156,9 @@ func (s *Site) meet(claims []*Claim) {
 		}
 		s.raise(equals, Demand)
 		s.raise(equals, Forecast)
+		for _, c := range equals {
+			s.placeSuccessors(c)
+		}
 		s.raise(equals, Headroom)
 	}
 	for _, c := range claims {
@@ -231,6 +237,16 @@ func (s *Site) placeNamed(c *Claim) {
 	}
 }
 
+// placeSuccessors takes no equal's room, since a release can do without.
+func (s *Site) placeSuccessors(c *Claim) {
+	for node, p := range c.Places {
+		here := func(n int) bool { return n == node }
+		if p.Allotted < p.WithSuccessor && !s.takeFree(c, here) {
+			s.take(bid{Claim: c, nth: c.total + 1, kind: Headroom}, here)
+		}
+	}
+}
+
 // grow finds one more instance's room, in the way that serves soonest without ending more than it must.
 func (s *Site) grow(c *Claim, kind Kind) bool {
 	b, usable := c.bid(c.total+1, kind), c.usable
@@ -288,7 +304,7 @@ func (s *Site) take(b bid, qualifies func(node int) bool) bool {
 	for _, v := range ended {
 		s.add(v.Claim, best, -1)
 		v.Places[best].Lent = v.Places[best].Lent || b.borrows != nobody
-		if b.Priority > v.Priority || b.kind == Minimum {
+		if !b.speculative() && (b.Priority > v.Priority || b.kind == Minimum) {
 			v.Places[best].Outranked = true
 		}
 	}

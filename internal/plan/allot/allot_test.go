@@ -244,3 +244,31 @@ func TestStrandedCalleeBorrowsFromAStrangersMinimumOnlyForLastCalls(t *testing.T
 		}
 	}
 }
+
+func TestOnlyACallThatHasComeOutranksStreams(t *testing.T) {
+	for calls := range 2 {
+		callee, feed := claim(0, calls, 0), claim(0, 2, 2)
+		callee.Awaited, callee.Demand = true, calls
+		if Divide(make([]Free, 1), []*Claim{callee, feed}); callee.Total() != 1 || feed.Places[0].Outranked != (calls > 0) {
+			t.Errorf("with %d calls, the callee got %d and the streams' place is %+v", calls, callee.Total(), feed.Places[0])
+		}
+	}
+}
+
+func TestLowerPriorityLeavesACanaryItsPlace(t *testing.T) {
+	shop, report := claim(1, 1, 2, 2), claim(0, 4, 0, 0)
+	shop.Places[0].Canary, report.Demand = true, 4
+	if Divide(make([]Free, 2), []*Claim{shop, report}); !slices.Equal(shop.allotted(), []int{2, 0}) {
+		t.Errorf("the function with the canary keeps %v", shop.allotted())
+	}
+}
+
+func TestSuccessorTakesOnlyALowerPrioritysRoom(t *testing.T) {
+	for priority := range 2 {
+		shop, report := claim(priority, 1, 1), claim(0, 4, 2)
+		shop.Places[0].WithSuccessor, shop.Demand, report.Demand = 2, 1, 4
+		if Divide(make([]Free, 1), []*Claim{shop, report}); shop.Total() != 1+priority {
+			t.Errorf("at priority %d, a release has %d places", priority, shop.Total())
+		}
+	}
+}

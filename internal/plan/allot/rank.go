@@ -102,6 +102,11 @@ func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
 	return inSite, onNode
 }
 
+// speculative says that the bid is only for a call that may never come.
+func (b bid) speculative() bool {
+	return b.Awaited && b.kind == Minimum && b.nth > max(b.upTo(Forecast), b.Demand)
+}
+
 // relieves says that the bid is for requests of a function that the other calls, and that has nowhere else to go.
 func (b bid) relieves(caller *Claim) bool {
 	return b.Cornered && b.nth <= b.Demand && b.kind >= Demand && !b.onlyLower && caller.Callees[b.Claim]
@@ -110,6 +115,7 @@ func (b bid) relieves(caller *Claim) bool {
 func (b bid) leavesStranger(other *Claim, node int) (inSite, onNode int) {
 	p := &other.Places[node]
 	held, heldHere := other.upTo(Hold), max(p.Min, p.Held)
+	forRevisions := max(2*btoi(p.Canary), p.WithSuccessor)
 	switch {
 	case other == b.Claim || b.kind == Reserve:
 	case other.Priority < b.Priority && b.kind == Headroom:
@@ -120,9 +126,9 @@ func (b bid) leavesStranger(other *Claim, node int) (inSite, onNode int) {
 	case b.kind == Minimum:
 		return held, heldHere
 	case other.Priority > b.Priority && other.Reserve > 0:
-		return max(held, other.Want), heldHere
+		return max(held, other.Want), max(heldHere, forRevisions)
 	case other.Priority > b.Priority && b.kind >= Demand: // or it would keep what a chance peak has started
-		return max(held, other.Want, 1), max(heldHere, p.Named)
+		return max(held, other.Want, 1), max(heldHere, p.Named, forRevisions)
 	case other.Priority > b.Priority:
 	case b.nth == 1 && b.RunsNowhere && other.RunsElsewhere:
 		return held, heldHere

@@ -155,6 +155,7 @@ func (s *survey) makeClaim(r rivals) {
 		place := allot.Place{
 			Allotted: n.Live, Lasting: n.lasting(), Min: minimum[i], Held: n.kept(), Named: s.pins[n.Name], Most: n.room,
 			Usable: (n.Rights - n.Leaving) * btoi(n.equipped()), InstanceBytes: n.InstanceBytes,
+			Canary: n.Canaries > 0, WithSuccessor: s.forSuccessor(n) * btoi(o.Lasting < o.FleetHeld && r.lowest < c.Priority),
 		}
 		if n.Copy != plan.Arriving { // or it is paid for
 			place.ImageBytes = s.fn.ImageBytes
