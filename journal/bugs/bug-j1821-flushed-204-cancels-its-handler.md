@@ -9,10 +9,9 @@ saves it by a call with `r.Context()`. The client keeps its connection. 20 of 20
 **Cause.** For a status with no body, `Exchange.answerInPieces` sends the head and returns, and `relay` then closes the answer.
 `wasm.stream.leave` takes that for a client that has left, and treats the handler as one that has run past its `timeout`. By reading, so it is with 304 and `HEAD`.
 
-**Fix.** A 204 or 304 takes the way of any other answer in parts: the head leaves at once, and the exchange lasts until the handler
-returns or the client leaves. So it does for an h2c server. `HEAD` still ends with its head, as the manual now says, since an endless
-answer would keep a connection from its next request, which behind a proxy is another client's.
+**Fix.** A 204 or 304 is treated as an early answer: the head leaves at once, and the handler goes on until it returns, as a stream
+that holds no connection. `HEAD` still ends with its head, as the manual now says, since its handler may write without end.
 
 **Test.** `TestHandlerGoesOnAfterAHeadWithNoBody`.
 
-**Cost.** As under `net/http`, the connection's next request in HTTP/1 waits for the handler.
+**Cost.** A client that leaves after such a head no longer cancels the handler. Only `idle_timeout` does.

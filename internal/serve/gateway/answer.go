@@ -135,7 +135,10 @@ func (x *Exchange) endHead(status int) {
 func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out *pieceWriter, own []abi.Field) {
 	switching := r.Status == http.StatusSwitchingProtocols
 	x.beginHead(r, own)
-	if x.head { // an endless answer would keep the connection from its next request
+	if x.head || !hasBody(r.Status) && !switching && !out.readsOn {
+		// The head is all that the client gets. Its handler goes on without the connection, unless it may be writing an endless body.
+		out.early = !x.head && x.upload == nil
+		out.complete.Store(out.early)
 		r.Body = nil // which is only the first part
 		x.endAnswer(r, nil)
 		return
@@ -185,7 +188,7 @@ type pieceWriter struct {
 	mayTrail bool          // the answer may end in a trailer though it states its length, and the client wants that
 	readsOn  bool          // the function may go on reading the request after it has answered
 
-	early    bool        // it does: the answer has ended in exchange.EarlyEnd
+	early    bool        // the answer has ended, in exchange.EarlyEnd or with its head, and the function goes on
 	complete atomic.Bool // the client is getting the last of the answer, and no longer cancels the request by leaving
 }
 

@@ -23,11 +23,15 @@ func (p flushingPeers) Exchange(context.Context, string, time.Duration, mesh.Bod
 	return handBack{answer: dispatch.Answer{Response: p.head, Body: p.rest}}.encode(), p.rest, nil
 }
 
+// callFlusher returns once the connection has served its next request too.
 func callFlusher(t *testing.T, method string, status int, first string) (*http.Response, *feed) {
 	s, rest := newStreamShop(t, true, Options{}), newFeed()
 	s.entry.peers = flushingPeers{s.entry.peers, abi.AppendResponse(nil, status, nil, []byte(first)), rest}
 	s.front.SetSpec(*s.front.spec.Load()) // which orders that before any request
-	return call(t, s.Server, method+" /function/f/ HTTP/1.1\r\nHost: shop\r\n\r\n").expect(t, method, status, ""), rest
+	c := call(t, s.Server, method+" /function/f/ HTTP/1.1\r\nHost: shop\r\n\r\nGET /function/none/ HTTP/1.1\r\nHost: shop\r\n\r\n")
+	got := c.expect(t, method, status, "")
+	c.expect(t, http.MethodGet, http.StatusNotFound, "")
+	return got, rest
 }
 
 func TestHandlerGoesOnAfterAHeadWithNoBody(t *testing.T) {
