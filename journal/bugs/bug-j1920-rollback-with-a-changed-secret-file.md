@@ -1,6 +1,6 @@
 # J1920: a rollback stops the function if the older code cannot start with the present value under `secrets`
 
-Open. Found by a model testing the fixes from outside.
+Found by a model testing the fixes from outside.
 
 ## Steps
 
@@ -18,4 +18,11 @@ docs/servers.md, Secrets: with no former value to return to, "the command tries 
 
 This is J1843 for the third key of that table. `View.Unproven` goes by `RotatedSince`, which knows only `Holds.SetAt`, and so only
 `start_secrets` and `secret_env`. J1841's check for deletions covers all of `SecretsUsed`, but the trial does not.
-A secret whose `Updated` is after the revision's `Published` could be tried too.
+
+## Fix
+
+A server's replicas are also tried if an entry under `secrets` was set after their revision's start. The test is
+`TestRollbackIsRefusedIfReplicasFailWithASecretsPresentFile`. Such a rollback takes one more start.
+
+The two times may be from different nodes, so a value that was set within their clocks' difference of the deploy can go untried. Go
+functions, and clones that read the file in a hook, are not tried; nobody has tested those.

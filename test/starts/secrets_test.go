@@ -294,3 +294,17 @@ func TestSecretThatOnlyNewerCodeTakesStopsNoOlderRevision(t *testing.T) {
 		s.awaitQuote("second 5000invalid")
 	})
 }
+
+func TestRollbackIsRefusedIfReplicasFailWithASecretsPresentFile(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secrets: [key]")
+	s.run("deploy", s.dir)
+	s.run("deploy", s.dir, "-e", "CODE=second", "-e", "ANY_KEY=1")
+	s.setKey("invalid")
+	s.must(s.failsWith([]string{"rollback", "shop", "--wait", "1s"}, "nothing was changed", "present value of key"))
+	s.setKey("B")
+	s.run("rollback", "shop")
+	s.awaitQuote("first 5000B")
+}

@@ -37,11 +37,19 @@ func (v *View) Unproven(f Function, r Revision) []string {
 	if !f.hasShare(r.Number) {
 		holds = v.holdsOnceItServes(r.Spec, f)
 	}
-	return slices.DeleteFunc(v.RotatedSince(r.Spec), func(name string) bool {
+	names := slices.DeleteFunc(v.RotatedSince(r.Spec), func(name string) bool {
 		return !holds.MayBeRevoked(name) || slices.ContainsFunc(f.Revisions(), func(other Revision) bool {
 			return other.Code == r.Code && other.Spec.Holds != nil && other.Spec.Holds.SetAt[name].Equal(v.Secrets[name].Updated)
 		})
 	})
+	if r.Spec.Runtime == manifest.RuntimeProcess && !r.Spec.Cloned() { // whose start is given these files too
+		for _, name := range r.Spec.Secrets {
+			if v.Secrets[name].Updated.After(r.Spec.Start.At) && !slices.Contains(names, name) && r.Number != f.Main {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // KeepFormerSecrets follows a start of the snapshot's revision that did not work with the new values that were

@@ -38,7 +38,8 @@ func (p *Publisher) TrySecrets(ctx context.Context, r catalog.Revision) error {
 		return err
 	}
 	packed.Close()
-	if lacks := record.Lacks(r.Spec); lacks != "" {
+	// A server that reads its secrets at each use may carry on after a failed call, and an outage must not stop its rollback.
+	if lacks := record.Lacks(r.Spec); lacks != "" && len(p.config.Catalog.View().RotatedSince(r.Spec)) > 0 {
 		return errors.New(lacks)
 	}
 	return nil
