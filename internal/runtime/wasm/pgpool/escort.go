@@ -235,6 +235,17 @@ func (e *escort) endTurn(out []byte) []byte {
 	return out
 }
 
+// spareHolds go before a request to cancel, if a hold is needed and one can follow. The request may come late and hit
+// a BEGIN, or even two, since PostgreSQL signals both the process and its group.
+func (e *escort) spareHolds() []byte {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.traces.any || e.inTurn || e.wrapped || e.out.InMessage() {
+		return nil
+	}
+	return e.add(e.add(nil, query("BEGIN"), toNode), query("BEGIN"), toNode)
+}
+
 func (e *escort) mustLetGo() bool {
 	return e.listens && e.held && len(e.replies) == 0 && !e.out.InMessage()
 }

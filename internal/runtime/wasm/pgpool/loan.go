@@ -168,7 +168,13 @@ func (l *loan) end() {
 func (l *loan) cancelBeforeHold() {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
 	defer cancel()
-	for l.escort.began && ctx.Err() == nil && !l.escort.isQuiet() {
+	_ = l.conn.SetWriteDeadline(time.Now().Add(tidyTimeout)) // fails only when closed
+	for ctx.Err() == nil && !l.escort.isQuiet() {
+		if spares := l.escort.spareHolds(); spares != nil {
+			_, _ = l.conn.Write(spares) // if it fails, so does the wait
+		} else if !l.escort.began {
+			return
+		}
 		_ = l.slot.session.CancelRequest(ctx) // closing the session tries again
 		if !errors.Is(l.awaitQuiet(tidyTimeout/20), os.ErrDeadlineExceeded) {
 			return

@@ -197,3 +197,21 @@ func TestFrozenNodeHoldsNoLocksBehindAPooler(t *testing.T) {
 		t.Errorf("the server did not end the transaction: %q, %v", said, err)
 	}
 }
+
+// A request to cancel hits a BEGIN only by chance, so here a misspelt one fails in its place.
+func TestTransactionIsOpenThoughCancellingHitsItsBegin(t *testing.T) {
+	for _, last := range []string{"SELECT 1", "BEGIN"} {
+		l := loanOf(cleanSession(t, true))
+		err := errors.Join(l.send(query("SET search_path = archive")), l.awaitQuiet(time.Minute))
+		if _, unsent := l.conn.Write(bytes.ReplaceAll(l.escort.outbound(query(last)), []byte("BEGIN"), []byte("BEGUN"))); err != nil || unsent != nil {
+			t.Fatal(err, unsent)
+		}
+		l.cancelBeforeHold()
+		if err := l.awaitQuiet(time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		if s := l.slot.session; s.Ping(t.Context()) != nil || s.TxStatus() == outsideTx {
+			t.Errorf("after %s, a pooler would lend the session on", last)
+		}
+	}
+}
