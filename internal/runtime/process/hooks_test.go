@@ -87,3 +87,24 @@ for port in 9001, 9002:
 		})
 	}
 }
+
+func TestWorkerWhoseChildHasItsConnectionsGetsOneHook(t *testing.T) {
+	t.Parallel()
+	const work = `Handler.protocol_version = "HTTP/1.0"
+class Server(http.server.HTTPServer):
+    def process_request(self, *request):
+        child = os.fork()
+        if child == 0:
+            time.sleep(0.01)
+            os._exit(0)
+        os.waitpid(child, 0)
+        super().process_request(*request)
+work = Server(("127.0.0.1", 8080), Handler).serve_forever`
+	fn, artifact := processtest.Unruly(t)
+	fn.AfterClone, fn.Env["BEFORE"] = "/after", countHooks+work+supervise
+	s := warm(t, fn, artifact)
+	in := s.clone(s.whole())
+	for i := 0; i < 100 && !t.Failed(); i++ {
+		expect(t, in, `answer = hooks["/after"]`, "1")
+	}
+}

@@ -81,9 +81,17 @@ func (c *Cell) Holder(conn Conn, port int) (Process, error) {
 		return Process{}, err
 	}
 	want := fmt.Sprintf("socket:[%d]", facts.Inode)
+	holds := func(pid int) bool { return pid > 1 && hasLink(c.Path(fmt.Sprintf("/proc/%d/fd", pid)), want) }
 	for _, pid := range c.PIDs() {
-		if hasLink(c.Path(fmt.Sprintf("/proc/%d/fd", pid)), want) {
-			return c.Process(pid), nil
+		if !holds(pid) {
+			continue
+		}
+		p := c.Process(pid)
+		for holds(p.Parent) { // a child has its parent's connections until it runs a program
+			p = c.Process(p.Parent)
+		}
+		if p.PID != 0 {
+			return p, nil
 		}
 	}
 	return Process{}, nil
