@@ -146,7 +146,7 @@ func TestServerEndsTheHalfSentTurnOfAFrozenNode(t *testing.T) {
 	t.Parallel()
 	for half := range halves {
 		t.Run(half, func(t *testing.T) {
-			if server, address := startOverTCP(t); !unlocksAfterFreeze(t, server, address, half, 30*time.Second) {
+			if server, address := startOverTCP(t); !unlocksAfterFreeze(t, server, address, half, 4*time.Second) {
 				t.Error("it keeps its lock")
 			}
 		})

@@ -150,7 +150,8 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration, through po
 		}
 	}
 	if s.limited && direct && s.window.isTCP() {
-		s.probes = fmt.Sprintf("SET tcp_keepalives_idle = %d; SET tcp_keepalives_interval = %[1]d; SET tcp_keepalives_count = 3", min((millis+3999)/4000, longestProbePause))
+		s.probes = fmt.Sprintf("SET tcp_keepalives_idle = %d; SET tcp_keepalives_interval = %[1]d; SET tcp_keepalives_count = %d",
+			min((millis+3999)/4000, longestProbePause), min(max(millis/1000-1, 1), 3))
 	}
 	if !direct {
 		s.pooler = &through
