@@ -150,3 +150,10 @@ func TestSIGTERMWithinAFinalizerEndsAPythonServerWithItsOwnHook(t *testing.T) {
 		bug.Errorf("%s", why)
 	}
 }
+
+func TestRootOfAnImageOwnsItsCopyOfTheModuleSignal(t *testing.T) {
+	t.Parallel()
+	fn, bundle := unrulyImage(t, v1.Config{}, "import signal")
+	s := packaged(t, fn, bundle)
+	expect(t, s.replica(s.whole()), `os.chmod(signal.__file__, 0o755); open(signal.__file__, "a")`, "")
+}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"syscall"
 )
 
 // pythonPrefixes are where interpreters are installed. A virtual environment uses the library of the one that made it.
@@ -27,12 +28,15 @@ func extendSignalModules(root *os.File, more string) error {
 		}
 	}
 	for i, name := range modules[:min(len(modules), mostModules)] {
-		if info, err := tree.Stat(name); err != nil || !info.Mode().IsRegular() || info.Size() > mostBytes {
+		info, err := tree.Stat(name)
+		if err != nil || !info.Mode().IsRegular() || info.Size() > mostBytes {
 			continue
 		}
 		source, err := tree.ReadFile(name)
 		own := fmt.Sprintf("%s/signal-%d.py", Scratch, i)
-		if err := errors.Join(err, os.WriteFile(own, append(source, more...), 0o644), bindFile(own, root, name)); err != nil {
+		owner := info.Sys().(*syscall.Stat_t)
+		err = errors.Join(err, os.WriteFile(own, append(source, more...), 0o600), os.Chmod(own, info.Mode().Perm()))
+		if err := errors.Join(err, os.Chown(own, int(owner.Uid), int(owner.Gid)), bindFile(own, root, name)); err != nil {
 			return fmt.Errorf("giving the server its own /%s: %w", name, err)
 		}
 	}
