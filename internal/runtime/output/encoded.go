@@ -1,6 +1,9 @@
 package output
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // To index every spelling of every part of a secret would take many times its size. So the text is decoded instead.
 
@@ -29,7 +32,10 @@ func (p *parts) encodedAt(text string) (length int) {
 		})
 	}
 	match(fromNumbers(text, 16, 2))
-	match(fromNumbers(text, 10, 3))
+	const shortRow = 4 // Node.js prints an array in rows, each on its own line
+	if d := fromNumbers(text, 10, 3); d.count >= shortRow && !slices.Contains(d.bytes[:shortRow], '\n') && len(p.places(d.bytes[:shortRow])) > 0 {
+		length = max(length, d.ends[shortRow-1])
+	}
 	for _, skippedBits := range []int{0, 2, 4} {
 		d := fromBase64(text, skippedBits)
 		if match(d); d.count < shortPart {
@@ -49,7 +55,7 @@ func fromNumbers(text string, base, mostDigits int) (d decoded) {
 			break
 		}
 		d.add(value, at)
-		for _, separator := range []string{":", ",", " ", "0x"} {
+		for _, separator := range []string{":", ",", "  ", " ", "0x"} {
 			if strings.HasPrefix(text[at:], separator) {
 				at += len(separator)
 			}

@@ -47,12 +47,16 @@ func (p *parts) add(line string) {
 	p.lines, p.index = append(p.lines, originOfURL.ReplaceAllString(line, "\n$1\n")+"\n"...), nil
 }
 
-// each visits the parts that begin with start and are to be hidden, up to longPart bytes. Longer ones are made of those.
-func (p *parts) each(start []byte, visit func(part string)) {
+func (p *parts) places(piece []byte) []int {
 	if p.index == nil {
 		p.index = suffixarray.New(p.lines)
 	}
-	for _, at := range p.index.Lookup(start, maxPlaces) {
+	return p.index.Lookup(piece, maxPlaces)
+}
+
+// each visits the parts that begin with start and are to be hidden, up to longPart bytes. Longer ones are made of those.
+func (p *parts) each(start []byte, visit func(part string)) {
+	for _, at := range p.places(start) {
 		part, _, _ := strings.Cut(string(p.lines[at:min(at+longPart, len(p.lines))]), "\n")
 		for n := shortPart; n <= len(part); n++ {
 			if n == longPart || strings.ContainsFunc(part[:n], unicode.IsLetter) && strings.ContainsFunc(part[:n], unicode.IsDigit) {

@@ -80,3 +80,13 @@ func TestEveryLongPartOfASecretIsHiddenInHexAndBase64(t *testing.T) {
 		t.Errorf("logged %s", got)
 	}
 }
+
+func TestSecretIsHiddenInNodesColumns(t *testing.T) {
+	var r Redactor
+	r.Hide([]byte("sk_live_51Hq7Zr9TxWb3Kd8NvYc"))
+	for _, row := range []string{"115, 107, 95, 108, 105, 118, 101, 95", "53,  49, 72, 113,  55,  90, 114, 57", "78, 118, 89,  99"} {
+		if got := r.Redact(row); got != hiddenMark {
+			t.Errorf("logged %s", got)
+		}
+	}
+}
