@@ -41,7 +41,7 @@ K53 and K58 to K64 are that reader's own, and have had no second reading.
 
 | Test | Verdict |
 |---|---|
-| `TestServerEndsTheHalfSentTurnOfAFrozenNode` | Stricter in its fault and its cases, and it asserts. **Weaker in time:** 30 s, where the expected failure gave 4 s. |
+| `TestServerEndsTheHalfSentTurnOfAFrozenNode` | Stricter in its fault and its cases, and it asserts. It first allowed 30 s for 4 s. With 4 s put back, the fix had to be made quicker. |
 | `TestCalleeRunsThoughItsCallersMinFillsTheRoom` | It now asserts that nothing is lost. **The `min` may dip,** since the product now lends a callee one place. Its first case, of two nodes, is gone. |
 | `TestServerThatReadsNoBodyAndIgnoresClose…` | Stricter, on a real server. It wants an error where such a server's success had been passed on, since the body is now withheld. |
 | `TestRotationDuringAnOutage…`, `TestErrorPageUnderTLS…` | Stricter for clones and for instances from before the outage. A later replica's wrong quote counts as J1880, and fails nothing. |
