@@ -12,7 +12,7 @@ for those which were open when the release began. Under steady traffic the wait 
 **Cause,** by reading. `Remixer` (internal/plan/pool/remix.go) keeps the old instance in service during the wait, and
 `StreamsHadTheirTime` counts from the start of the release. `makeWayForSuccessors` then cuts streams of any age.
 
-**Fix.** If half of the instances can carry the load, up to half are retired 3 s into the release, and wait for their streams out of service. Their time
+**Fix.** If half of the instances can carry the load, and a stream begins in the first 5 s, up to half are retired 3 s into the release, and wait for their streams out of service. Their time
 counts from their youngest stream. The others follow once the first successors serve. Streams that end by themselves now shorten the release too.
 
 **Tests.** `TestStreamsThatKeepComingOutlastAReleaseAtAFullQuota` on real nodes, which had 17 streams cut before and none after, and
@@ -20,6 +20,6 @@ counts from their youngest stream. The others follow once the first successors s
 
 **Cost.** Such a release runs on half of the instances for up to two graces, a minute at most. A surge in that time finds only those.
 
-Open where the load needs more than half of the instances, as any does at a quota of 1. They then serve through the wait, as before. Nothing shows that a
+Open where the load needs more than half of the instances, as any does at a quota of 1, and on a node whose first new stream comes after those 5 s. They then serve through the wait, as before. Nothing shows that a
 request will be a stream, so an instance that serves takes new ones. To give those their grace, it would have to refuse requests for as long.
 `TestYoungStreamGetsItsGraceThoughTheLoadNeedsEveryInstance` is the expected failure.

@@ -21,3 +21,9 @@ half wait out of service only "if half of the instances can carry the load". K28
 
 `HalfSuffices` is asked only when an instance is retired as `Ahead`. `streamsHadTheirTime` then goes by that cause alone, so
 `hurryStreams` cuts nothing when the load rises. Only a `Surplus` instance is ever reinstated.
+
+## Fixed in part
+
+Instances now go ahead only where a new stream begins in the release's first 5 s. The steps above then had none of 630 buyers refused
+(`TestReleaseKeepsInstancesInServiceIfNoNewStreamsCome`). With streams that keep coming, a surge still finds only half. Cutting them would
+bring J1507 back. Reinstating the old instances was not tried.

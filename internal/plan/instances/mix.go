@@ -102,7 +102,7 @@ func (p *Pool) changeMix(want int) {
 		mix.Percent = p.turns.Percent
 	}
 	mix.Stay, mix.StartTime = p.Stay, p.Sizer.StartTime()
-	mix.StreamGrace, mix.HalfSuffices, mix.OthersWait = p.streamGrace(), p.Fleet.HalfSuffices, p.Fleet.Streaming > 0
+	mix.StreamGrace, mix.HalfSuffices, mix.OthersWait = p.streamGrace(), p.mayGoAhead(), p.Fleet.Streaming > 0
 	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
 	for _, in := range p.all {
 		switch {
@@ -161,7 +161,7 @@ func (p *Pool) makeWayForSuccessors(count int) {
 // streamsHadTheirTime goes by the youngest stream, unless the load kept the instance in service while the release waited.
 func (p *Pool) streamsHadTheirTime(in *Instance) bool {
 	since := p.releasedAt
-	if in.Cause == Ahead || p.Fleet.HalfSuffices {
+	if in.Cause == Ahead || p.mayGoAhead() {
 		since = max(since, in.lastStreamAt)
 	}
 	return pool.StreamsHadTheirTime(p.host.Now()-since, in.StreamGrace)

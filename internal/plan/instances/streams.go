@@ -21,7 +21,16 @@ func (p *Pool) streamGrace() (grace time.Duration) {
 func (p *Pool) OpenStream(in *Instance) {
 	in.Streams.Opened()
 	in.lastStreamAt = p.host.Now()
+	if p.remixer.Outgoing() > 0 && in.lastStreamAt <= p.releasedAt+aheadWithin {
+		p.earlyStreamAt = in.lastStreamAt
+	}
 }
+
+// aheadWithin leaves the first instances of a release the time to give a stream its grace, and to be replaced, before takeover.Limit.
+const aheadWithin = 5 * time.Second
+
+// mayGoAhead is false unless streams keep coming. Those that were open already lose nothing if their instances serve on, ready for a surge.
+func (p *Pool) mayGoAhead() bool { return p.Fleet.HalfSuffices && p.earlyStreamAt > p.releasedAt }
 
 // Workers says what is known of whether an instance's streams have left it a worker.
 type Workers int

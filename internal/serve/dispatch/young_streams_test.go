@@ -84,3 +84,19 @@ func TestRecallOfRightsWaitsForTheGraceOfStreams(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseKeepsInstancesInServiceIfNoNewStreamsCome(t *testing.T) {
+	inHall(t, hall{}, 1, 2, func(t *testing.T, h *hall) {
+		h.pool.SetTarget(2)
+		time.Sleep(time.Second)
+		endOf(h.get(0, "/events").Body)
+		endOf(h.get(1, "/events").Body)
+		h.pool.SetFleet(plan.Outlook{HalfSuffices: true, FleetHeld: 2, Lasting: 2})
+		next := serverSource("room", 2)
+		for began := time.Now(); time.Since(began) < next.Function.StreamGrace; time.Sleep(time.Second) {
+			if h.pool.SetSource(next.Snapshot, next); h.pool.Status().Ready != 2 {
+				t.Fatalf("an instance is out of service after %v", time.Since(began))
+			}
+		}
+	})
+}
