@@ -14,8 +14,8 @@ though they are then of the main revision.
 
 ## Promise
 
-docs/promises.md, 4: no instance that a held total or a `min` needs is stopped before a successor is ready. docs/releasing.md lets
-half wait out of service only "if half of the instances can carry the load". K28 needs a start that outlasts `deadline`.
+docs/releasing.md lets half wait out of service only "if half of the instances can carry the load".
+K28 needs a start that outlasts `deadline`.
 
 ## Cause
 
