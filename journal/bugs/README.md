@@ -607,6 +607,21 @@ Models found these at a219218a, each testing one part from outside.
 - [Z6](bug-z6-tutorial-rehearses-a-deleted-function.md): the tutorial's `rehearse` came after its `delete`
 - [DB6](bug-db6-unreadable-reason-and-healthy-node-down.md): a reason that could not be read, and a healthy node shown as down
 
+### Tests that were eased
+
+- [K50](bug-k50-a-canary-that-never-returns-passed.md): the release test passed a canary that never came back
+- [K52](bug-k52-renewal-test-allowed-slow-renewals.md): the renewal test allowed a renewal twice the time
+- [K53](bug-k53-a-slow-lazy-parent-was-called-frozen.md): a healthy parent was called frozen after half a second
+- [K55](bug-k55-deploy-tests-lost-their-cases.md): the test of a deploy's findings lost the cases that a deploy no longer finds
+- [K57](bug-k57-node-lost-just-after-a-kill.md): the orphans' test allows `node_lost` just after the kill
+- [K58](bug-k58-half-a-second-to-report-cut-off-work.md): a worker with no core for half a second could not say what was cut off
+- [K59](bug-k59-new-token-refused-and-revoke-cut-off.md): a node refused a confirmed token, and a token's own revocation was cut off
+- [K60](bug-k60-fewer-packages-at-once.md): the suite runs fewer packages at once
+- [K61](bug-k61-dashboard-tests-repeated-themselves.md): the dashboard's tests repeated a click and a refused request
+- [K62](bug-k62-no-test-of-a-cut-answer-in-http-10.md): no test cut an answer in HTTP/1.0 behind HAProxy
+- [K63](bug-k63-five-small-easings.md): five small easings
+- [K64](bug-k64-four-faults-that-no-test-showed.md): no test showed four faults any more
+
 ### Tests that failed by chance
 
 - [K65](bug-k65-cgroup-removed-before-its-first-process.md): a test failed once with "tasks: no such device"
@@ -751,3 +766,43 @@ Models found these at a219218a, each testing one part from outside.
 - [J1800](bug-j1800-release-takes-no-room-from-a-lower-priority.md): a release stops a higher priority's only replica first, while a lower priority keeps all other room
 - [J1801](bug-j1801-lower-priority-ends-a-canary.md): a lower priority's demand ends a higher priority's canary, which then gets no traffic
 - [J1802](bug-j1802-callers-scale-in-cuts-an-equals-stream.md): in a full cluster, a caller's scale-in cuts an unrelated function's stream at once
+- [J1820](bug-j1820-head-states-the-first-parts-length.md): `HEAD` to a Go function states the length of the answer's first part as that of the whole
+- [J1821](bug-j1821-flushed-204-cancels-its-handler.md): a Go handler that flushes a 204 has its context cancelled, and its confirmed order is not saved
+- [J1822](bug-j1822-no-sigterm-in-a-scripts-pipeline.md): under a script with a trap and `main | tee`, the server gets no SIGTERM, and loses its confirmed orders
+- [J1823](bug-j1823-unseen-setting-stays-under-load.md): behind PgBouncer in transaction mode, a setting that a function in C makes under load stays, and later requests get wrong results
+- [J1824](bug-j1824-named-statement-keeps-old-descriptions.md): on a connection with a named statement, other statements keep their old descriptions, and 19.99 is stored as 19
+- [J1825](bug-j1825-new-address-waits-for-the-hung-database.md): after `secret set` has moved a Go function off a database that hangs, its statements fail for 5 s more
+- [J1826](bug-j1826-no-sigterm-under-a-launcher-and-a-trap.md): under a launcher that passes SIGTERM on, a script's trap keeps it from the server, which loses its confirmed orders
+- [J1827](bug-j1827-no-sigterm-under-job-control.md): after `set -m`, a script's trap keeps SIGTERM from its foreground server, which loses its confirmed orders
+- [J1828](bug-j1828-steady-reader-taken-for-a-frozen-node.md): a transaction that reads a large result at a steady 70 rows a second loses its connection
+- [J1829](bug-j1829-half-an-answer-of-a-forked-process.md): half an answer passes as whole if the process that was forked for it exits with an error
+- [J1830](bug-j1830-another-clients-listen-ends-the-hold.md): behind PgBouncer in transaction mode, another client's `LISTEN` sends a function's confirmed writes to the wrong schema
+- [J1831](bug-j1831-cancel-hits-the-hold.md): behind PgBouncer in transaction mode, a statement that times out can leave its `search_path` to other requests, whose confirmed writes go astray
+- [J1832](bug-j1832-clones-worker-gets-its-hook-again.md): a clone's worker whose threads start programs gets `after_clone` again and again while it serves
+- [J1840](bug-j1840-restore-drill-answers-live-buyers.md): a backup that is restored on spare machines answers the live cluster's buyers, with a withdrawn revision
+- [J1841](bug-j1841-rollback-to-a-deleted-secret-file.md): a rollback to a revision whose entry under `secrets` was deleted takes the function down
+- [J1842](bug-j1842-long-secret-in-utf-16-is-cut.md): `secret set` stores only the first 8,194 characters of a value in UTF-16, and succeeds
+- [J1843](bug-j1843-rollback-trusts-another-revisions-secret.md): the rollback of a release that came with a new secret takes the function down
+- [J1844](bug-j1844-trial-deploy-takes-the-main-revisions-secret.md): after `deploy --traffic 0` with a new secret, the revision that has all the traffic can start no instance
+- [J1880](bug-j1880-replica-starts-without-its-data.md): a replica that starts during an outage answers without its data
+- [J1890](bug-j1890-a-direct-request-drops-trailers.md): a direct request dropped trailers
+- [J1891](bug-j1891-a-direct-request-waits-for-a-frozen-node.md): a direct request waited minutes for a frozen node
+- [J1910](bug-j1910-cancelled-upload-ends-the-node.md): a client that gives up an upload ends the whole node
+- [J1911](bug-j1911-trial-takes-an-uploads-timeout.md): every upload gets 504 and ends its instance, though its handler keeps to `timeout`
+- [J1912](bug-j1912-redirect-confirms-a-withheld-body.md): a client gets the server's 303 for a body that the node withheld
+- [J1913](bug-j1913-overload-closes-ordinary-http2-connections.md): in a burst, ordinary HTTP/2 clients' connections are closed under their running requests
+- [J1914](bug-j1914-late-trailer-ends-the-connection.md): the trailer of a refused upload ends its HTTP/2 connection, with the other requests on it
+- [J1915](bug-j1915-slow-ready-passes-the-trial.md): a server whose `ready` takes over half a second passes the trial, and runs hidden requests
+- [J1916](bug-j1916-request-waits-behind-a-flushed-204.md): after a flushed 204, the connection's next request waits for that handler, and a drain drops it
+- [J1920](bug-j1920-rollback-with-a-changed-secret-file.md): a rollback stops the function if the older code cannot start with the present value under `secrets`
+- [J1921](bug-j1921-half-stay-retired-in-a-spike.md): a release at a full quota keeps half of the instances out of service while buyers are refused
+- [J1922](bug-j1922-half-of-a-min-missing-after-a-release.md): after a release on full nodes, half of a `min` stays missing while streams have their grace
+- [J1923](bug-j1923-last-call-stops-a-higher-prioritys-min.md): one last call of a lower priority stops a function with a `min`, while its place stands empty
+- [J1924](bug-j1924-every-site-borrows-from-a-min.md): a callee borrows a place of its caller's `min` in every site
+- [J1925](bug-j1925-a-min-spread-over-sites-lends-nothing.md): a `min` with one instance in each site lends its callee nothing, and no request succeeds
+- [J1930](bug-j1930-paused-server-gets-sighup.md): under tini, a script with a trap on EXIT has its server killed by SIGHUP, and confirmed orders are lost
+- [J1931](bug-j1931-image-does-not-own-its-signal-py.md): a container image whose start script changes the modes of its own Python no longer starts
+- [J1932](bug-j1932-secret-in-a-uint8array-is-logged.md): a whole secret is logged in decimal if Node prints it as a Uint8Array
+- [J1933](bug-j1933-two-sigterms-under-timeout.md): under `timeout`, a script with a trap has its server get two SIGTERMs, and confirmed orders are lost
+- [J1934](bug-j1934-redirected-input-keeps-sigterm-away.md): a script's trap keeps SIGTERM from a server whose input is redirected, or that a second script starts
+- [J1935](bug-j1935-steady-reader-is-ended.md): a transaction that reads its rows steadily is ended as idle
