@@ -205,9 +205,6 @@ type Outlook struct {
 	Outgoing    int `cbor:",omitempty"` // those of FleetReady that are being replaced
 	// Stay is how many of this site's SiteSummary.Lone nodes should keep their instance until others have replaced theirs.
 	Stay int `cbor:",omitempty"`
-	// HalfSuffices says, during a release, that half of the instances could carry the load.
-	HalfSuffices bool `cbor:",omitempty"`
-	Streaming    int  `cbor:",omitempty"` // as in Local
 	// Lasting are those of FleetReady that may stay, and Starting the instances that are on their way.
 	Lasting, Starting int `cbor:",omitempty"`
 	FleetRoom         int // of the nodes that the lead can reach
@@ -290,9 +287,8 @@ type SiteSummary struct {
 	// Now, and before images began to move; 0 if unknown.
 	Service, CalmService time.Duration
 
-	// Replacing are the outgoing instances that may be about to be retired, and Lone those that are their node's only one.
+	// Replacing are its nodes that may be about to end an outgoing instance, and Lone those of them that have no other.
 	Replacing, Lone int `cbor:",omitempty"`
-	Streaming       int `cbor:",omitempty"` // as in Local
 	// Unwanted are those of Live that are neither ready nor to be replaced, as when streams outlast a scale-in.
 	Unwanted int `cbor:",omitempty"`
 

@@ -1,15 +1,10 @@
 package calls_test
 
 import (
-	"errors"
 	"io"
-	"net/http"
-	"net/url"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
@@ -81,38 +76,4 @@ func TestLastCallFindsRoomBesideBusyInstancesOnAllTheRest(t *testing.T) {
 	}
 	work.open()
 	s.expect(await(t, "the filler's answer", answered), "filler")
-}
-
-func TestStreamsThatKeepComingOutlastAReleaseAtAFullQuota(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "go", []int{3})
-	const lasts = 2 * time.Second
-	s.paths.HandleFunc("/while", func(http.ResponseWriter, *http.Request) { time.Sleep(lasts) })
-	feed, while := s.function("feed"), &stop{url: url.QueryEscape(s.host.URL + "/while")}
-	feed.Min, feed.Quota, feed.Concurrency, feed.StreamGrace = 4, 4, 64, 5*lasts
-	s.deploy(feed)
-	fill := func() error { // which ends once all four are of the newest revision
-		result, err := s.Client().Scale(t.Context(), trial.Hold("feed", 4))
-		if err == nil && result.Outcome != apiv1.OutcomeReady {
-			err = errors.New(result.String())
-		}
-		return err
-	}
-	must(t, fill())
-	var streams sync.WaitGroup
-	defer streams.Wait()
-	released := make(chan error, 1)
-	for i := 0; len(released) == 0; i++ {
-		finish := s.stream(s.Nodes[i%3].Name, "feed", while)
-		streams.Go(func() {
-			if err := finish(); err != nil {
-				t.Errorf("stream %d: %v", i, err)
-			}
-		})
-		if time.Sleep(lasts / 16); i == 16 {
-			feed.Env["RELEASE"] = "2"
-			go func() { released <- errors.Join(s.tryDeploy(feed), fill()) }()
-		}
-	}
-	must(t, <-released)
 }

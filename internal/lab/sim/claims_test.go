@@ -231,20 +231,6 @@ func TestChainOverDistantSitesRecoversFromALostSite(t *testing.T) {
 	}
 }
 
-func TestLoneCalleeRunsThoughItsCallersMinFillsTwoNodes(t *testing.T) {
-	t.Parallel()
-	w := market{sites: "[2]", room: 3, seconds: 25, functions: []stall{
-		{name: "checkout", calls: "pricing", quota: 12, serviceMS: 20, rps: 10},
-		{name: "pricing", quota: 12, serviceMS: 5},
-	}}.world(t)
-	w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 8 * time.Second}, {At: 9 * time.Second, Rate: 10}, {At: 25 * time.Second, Rate: 10}}
-	w.minimums = map[string]int{"checkout": 6}
-	w.mustPlay(t)
-	if lost, ready := w.report().Functions["checkout"].LostPct, readyInFleet(w.functions[0]); lost > 0 || ready < 5 {
-		t.Errorf("%.0f%% of the checkouts are lost, with %d instances", lost, ready)
-	}
-}
-
 func TestCalleeRunsThoughItsCallersMinFillsTheRoom(t *testing.T) {
 	t.Parallel()
 	for _, sites := range []string{"[4]", "[2, 2]"} {

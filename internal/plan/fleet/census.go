@@ -95,7 +95,6 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		c.counted = append(c.counted, &counted{SiteSummary: s, name: site.Name, index: i})
 		c.outlook.FleetReady += s.Ready
 		c.outlook.Outgoing += s.Outgoing
-		c.outlook.Streaming += s.Streaming
 		c.outlook.Lasting += s.Lasting
 		c.outlook.Canaries += s.Canaries
 		c.outlook.Starting += s.Starting
@@ -155,9 +154,7 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 		c.outlook.Bare += btoi(c.fn.EverySite && s.Copy == plan.None && s.Hosts)
 	}
 	c.outlook.Busy = max(int(served), btoi(served > 0))
-	demanded := int(math.Ceil(demand.Staff(busy)))
-	c.outlook.FleetWanted = max(c.fn.Floor(hold), c.fn.Staged, demanded)
-	c.outlook.HalfSuffices = c.outlook.Outgoing > 0 && max(1, demanded) <= (c.outlook.Lasting+c.outlook.Starting)/2
+	c.outlook.FleetWanted = max(c.fn.Floor(hold), c.fn.Staged, int(math.Ceil(demand.Staff(busy))))
 	for _, s := range c.counted {
 		s.plan = plan.SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
 	}

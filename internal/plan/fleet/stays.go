@@ -9,7 +9,7 @@ func (c *census) planStays() {
 	live, serving := 0, 0
 	for _, s := range c.counted {
 		live += s.Live - s.Unwanted
-		serving += s.Ready + s.Elsewhere - s.Replacing
+		serving += s.Ready + s.Elsewhere - s.Replacing // a node ends one at a time
 	}
 	missing := max(0, live/2-serving)
 	for _, s := range c.counted {

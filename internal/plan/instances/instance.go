@@ -49,8 +49,6 @@ type Instance struct {
 	workers   Workers
 	claims    []Request // direct requests that wait for a lane
 	start
-
-	lastStreamAt time.Duration // when the youngest began
 }
 
 // A Process is the host's side of an Instance.

@@ -102,7 +102,7 @@ func (p *Pool) changeMix(want int) {
 		mix.Percent = p.turns.Percent
 	}
 	mix.Stay, mix.StartTime = p.Stay, p.Sizer.StartTime()
-	mix.StreamGrace, mix.HalfSuffices, mix.OthersWait = p.streamGrace(), p.mayGoAhead(), p.Fleet.Streaming > 0
+	mix.StreamGrace = p.streamGrace()
 	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
 	for _, in := range p.all {
 		switch {
@@ -116,12 +116,7 @@ func (p *Pool) changeMix(want int) {
 		}
 	}
 	change := p.remixer.Next(now, mix, p.State(), want)
-	isOutdated := func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) }
-	if p.remixer.Outgoing() > 0 {
-		p.releasedAt = p.remixer.Began()
-	}
-	p.retireSome(-change.Outdated, Dismissed, superseded, isOutdated)
-	p.retireSome(change.Ahead, Ahead, superseded, isOutdated)
+	p.retireSome(-change.Outdated, Dismissed, superseded, func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
 	p.retireSome(-change.Main, Surplus, p.room.WhyEnd(p.ready), isMain)
 	why := p.room.WhyEnd(p.ready)
 	if why == allot.NotNeeded && p.remixer.Yielded() {
@@ -151,20 +146,11 @@ func (p *Pool) makeWayForSuccessors(count int) {
 		}
 	}
 	for _, in := range p.all {
-		if count > 0 && in.Retired != "" && in.awaitsStreams() && p.remixer.Outgoing() > 0 && p.streamsHadTheirTime(in) {
+		if count > 0 && in.Retired != "" && in.awaitsStreams() && p.remixer.StreamsHadTheirTime(p.host.Now(), in.StreamGrace) {
 			in.Process.CutStreamsShort()
 			count--
 		}
 	}
-}
-
-// streamsHadTheirTime goes by the youngest stream, unless the load kept the instance in service while the release waited.
-func (p *Pool) streamsHadTheirTime(in *Instance) bool {
-	since := p.releasedAt
-	if in.Cause == Ahead || p.mayGoAhead() {
-		since = max(since, in.lastStreamAt)
-	}
-	return pool.StreamsHadTheirTime(p.host.Now()-since, in.StreamGrace)
 }
 
 func tally(g *pool.Group, in *Instance) {

@@ -93,12 +93,10 @@ type Pool struct {
 	shares  fair.Shares
 	alarmed bool
 
-	turns         pool.Turns // between the two revisions of a split
-	remixer       pool.Remixer
-	releasedAt    time.Duration // when the last release began here; it outlasts the remixer
-	earlyStreamAt time.Duration // see mayGoAhead
-	lastMain      string        // see noteMain
-	wasAlone      bool          // canaryAlone, when it was last looked at
+	turns    pool.Turns // between the two revisions of a split
+	remixer  pool.Remixer
+	lastMain string // see noteMain
+	wasAlone bool   // canaryAlone, when it was last looked at
 }
 
 // New returns a pool with no source and no rights. The deadline holds until it has a source.

@@ -12,8 +12,6 @@ const (
 	Dismissed
 	// Surplus instances are sound too, and go back into service if they are wanted again.
 	Surplus
-	// Ahead are dismissed by a release before their successors can start.
-	Ahead
 )
 
 // retireSurplus takes idle instances. Beyond what rights and room allow it also takes those that streams fill, which need never fall idle.

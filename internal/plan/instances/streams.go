@@ -17,21 +17,6 @@ func (p *Pool) streamGrace() (grace time.Duration) {
 	return grace
 }
 
-// OpenStream says that one of an instance's requests has become a stream.
-func (p *Pool) OpenStream(in *Instance) {
-	in.Streams.Opened()
-	in.lastStreamAt = p.host.Now()
-	if p.remixer.Outgoing() > 0 && in.lastStreamAt <= p.releasedAt+aheadWithin {
-		p.earlyStreamAt = in.lastStreamAt
-	}
-}
-
-// aheadWithin leaves the first instances of a release the time to give a stream its grace, and to be replaced, before takeover.Limit.
-const aheadWithin = 5 * time.Second
-
-// mayGoAhead is false unless streams keep coming. Those that were open already lose nothing if their instances serve on, ready for a surge.
-func (p *Pool) mayGoAhead() bool { return p.Fleet.HalfSuffices && p.earlyStreamAt > p.releasedAt }
-
 // Workers says what is known of whether an instance's streams have left it a worker.
 type Workers int
 
@@ -73,12 +58,6 @@ func (in *Instance) awaitsStreams() bool {
 // owesGrace says that the instance is sound, and that the function is not down for want of its place.
 func (p *Pool) owesGrace(in *Instance) bool { return !p.down() && in.Cause != Faulty }
 
-// holdsUpRelease spares a node's last old instance, while its successor may find a right elsewhere.
-func (p *Pool) holdsUpRelease(in *Instance, want int) bool {
-	noSpareRight := p.Fleet.Running()+p.Fleet.Starting >= p.Fleet.FleetHeld
-	return in.Cause == Ahead && p.streamsHadTheirTime(in) && (noSpareRight || want > p.ready+p.starting+1)
-}
-
 func (p *Pool) down() bool { return p.Fleet.NoneReady && p.ready == 0 }
 
 // yieldStreams cuts those of retired instances short, for as many as have room that a higher priority or a minimum needs.
@@ -106,7 +85,7 @@ func (p *Pool) hurryStreams(want int) {
 		}
 	}
 	for _, in := range p.all {
-		if in.awaitsStreams() && (!p.owesGrace(in) || p.holdsUpRelease(in, want)) && pool.CutsStreamsShort(p.State(), len(p.all), want) {
+		if in.awaitsStreams() && !p.owesGrace(in) && pool.CutsStreamsShort(p.State(), len(p.all), want) {
 			in.Process.CutStreamsShort()
 			want--
 		}

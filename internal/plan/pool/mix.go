@@ -29,9 +29,6 @@ type Mix struct {
 
 	// StreamGrace is the time that the streams of ready instances are owed, or 0 if there are none.
 	StreamGrace time.Duration
-	// HalfSuffices says that the fleet can spare half of its instances. So many then wait for their streams
-	// out of service, where they take no new ones. OthersWait says that some instance in the fleet does so.
-	HalfSuffices, OthersWait bool
 
 	// CanaryIdle says that requests wait beside a canary that has had its share.
 	CanaryIdle bool
@@ -40,11 +37,7 @@ type Mix struct {
 }
 
 // A Change is how many instances to start, or if negative to retire.
-type Change struct {
-	Main, Canary, Outdated int
-	// Ahead are further outdated instances to retire, whose successors must wait for their streams.
-	Ahead int
-}
+type Change struct{ Main, Canary, Outdated int }
 
 // Next returns the next step towards want instances. Capacity comes first: an
 // outdated instance goes when its successor is open, and before that only one

@@ -58,33 +58,12 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	if m.Cold || m.CostlyForks || m.StartTime >= SlowStart {
 		wait = coldNotice
 	}
-	blocked := m.Outdated > 0 && m.StreamGrace > 0 && m.Live >= m.Limit
-	goesAhead := blocked && m.HalfSuffices && !m.Failing && now >= r.outgoingSince+coldNotice
-	wait = max(wait, streamsWait(m.StreamGrace)) // otherwise they get it while their instance still serves
+	wait = max(wait, streamsWait(m.StreamGrace)) // they get it while their instance still serves, since its successor cannot start meanwhile
 	if m.Stay && m.Outdated == 1 && m.Main.Open+m.Canary.Open == 0 {
-		if m.OthersWait {
-			wait = longestGrace
-		}
-		wait, goesAhead = wait+stayPatience+2*m.StartTime, false
+		wait += stayPatience + 2*m.StartTime
 	}
-	m.Failing = m.Failing || goesAhead || !m.yielding && now < r.outgoingSince+wait
-	change := m.Next(want)
-	if goesAhead && change == (Change{}) {
-		change.Ahead = m.ahead(want)
-	}
-	return change
-}
-
-// ahead leaves half of a node's instances in service. The lead sees to that for nodes that have only one.
-func (m Mix) ahead(want int) int {
-	serving := m.Outdated + m.Main.Open + m.Canary.Open
-	lacking := want - m.Main.total() - m.Canary.total()
-	leaving := m.Live - m.Outdated - m.Main.total() - m.Canary.total()
-	most := serving - (min(want, m.Live)+1)/2
-	if serving == m.Live {
-		most = max(most, 1)
-	}
-	return max(0, min(most, m.Outdated, lacking-leaving))
+	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+wait
+	return m.Next(want)
 }
 
 // streamsWait is how long a release waits for streams. If it cannot give them their grace anyway, it leaves more time for turns.
@@ -95,11 +74,10 @@ func streamsWait(grace time.Duration) time.Duration {
 	return grace
 }
 
-// Began is when the release began to replace the instances that are Outgoing.
-func (r *Remixer) Began() time.Duration { return r.outgoingSince }
-
-// StreamsHadTheirTime reports whether a release that has waited so long can wait no longer for streams that are owed that grace.
-func StreamsHadTheirTime(waited, grace time.Duration) bool { return waited >= streamsWait(grace) }
+// StreamsHadTheirTime reports whether the release can wait no longer for streams that are owed so much.
+func (r *Remixer) StreamsHadTheirTime(now, grace time.Duration) bool {
+	return r.outgoing > 0 && now >= r.outgoingSince+streamsWait(grace)
+}
 
 // pace returns how many outdated instances must be replaced at a time, for all to be done within turnsTake.
 func (m Mix) pace(elapsed time.Duration) int {

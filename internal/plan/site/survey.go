@@ -312,9 +312,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Unwanted += max(0, n.Live-max(n.target, n.Ready))
 		sum.Outgoing += min(ready, n.Outgoing)
-		sum.Streaming += n.Streaming
-		atOnce := max(1, n.Ready/2*btoi(s.plan.Outlook.HalfSuffices && n.Claimed > 0)) // see pool.Mix.HalfSuffices
-		sum.Replacing, sum.Lone = sum.Replacing+atOnce*btoi(n.replacing()), sum.Lone+btoi(n.lone())
+		sum.Replacing, sum.Lone = sum.Replacing+btoi(n.replacing()), sum.Lone+btoi(n.lone())
 		sum.Checking = sum.Checking || n.Checking || n.Stalled
 		if sum.Refusal == "" && n.Refusal != "" {
 			sum.Refusal = n.Name + ": " + n.Refusal

@@ -56,7 +56,7 @@ func (p *Pool) openStream(s *stream) {
 	in := s.on
 	s.open = true
 	p.enterLane(s)
-	p.rules.OpenStream(&in.Instance)
+	in.Streams.Opened()
 	if in.Retired != "" {
 		p.limitStreams(in)
 	}
