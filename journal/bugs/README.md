@@ -806,3 +806,4 @@ Models found these at a219218a, each testing one part from outside.
 - [J1933](bug-j1933-two-sigterms-under-timeout.md): under `timeout`, a script with a trap has its server get two SIGTERMs, and confirmed orders are lost
 - [J1934](bug-j1934-redirected-input-keeps-sigterm-away.md): a script's trap keeps SIGTERM from a server whose input is redirected, or that a second script starts
 - [J1935](bug-j1935-steady-reader-is-ended.md): a transaction that reads its rows steadily is ended as idle
+- [J1940](bug-j1940-rollback-sent-a-whole-image.md): a rollback sent a node the whole image

@@ -13,4 +13,5 @@ for those which were open when the release began. Under steady traffic the wait 
 `StreamsHadTheirTime` counts from the start of the release. `makeWayForSuccessors` then cuts streams of any age. The wait is deliberate,
 since no successor can start meanwhile, so the manual may be what has to change.
 
-No fix has been tried. `TestStreamThatBeginsDuringAReleaseAtAFullQuotaGetsItsGrace` is an expected failure.
+**What was tried** (8bc67be7, 03856b18). Up to half of the instances waited for their streams out of service. That refused buyers when the load
+rose (J1921) or nodes were full (J1922), and was undone. `TestStreamThatBeginsDuringAReleaseAtAFullQuotaGetsItsGrace` is an expected failure.

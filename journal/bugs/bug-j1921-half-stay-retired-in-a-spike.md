@@ -1,6 +1,6 @@
 # J1921: a release at a full quota keeps half of the instances out of service while buyers are refused
 
-Open. Found by a model testing the fixes from outside. It is a regression since 191e63c5, in the code of 8bc67be7.
+Found by a model testing the fixes from outside. It is a regression since 191e63c5, in the code of 8bc67be7.
 
 ## Steps
 
@@ -27,3 +27,5 @@ K28 needs a start that outlasts `deadline`.
 Instances now go ahead only where a new stream begins in the release's first 5 s. The steps above then had none of 630 buyers refused
 (`TestReleaseKeepsInstancesInServiceIfNoNewStreamsCome`). With streams that keep coming, a surge still finds only half. Cutting them would
 bring J1507 back. Reinstating the old instances was not tried.
+
+**Final fix.** J1507's fix (8bc67be7, 03856b18) is undone, with its tests. This case has no test of its own.

@@ -1,6 +1,6 @@
 # J1922: after a release on full nodes, half of a `min` stays missing while streams have their grace
 
-Open. Found by a model testing the fixes from outside. It is a regression since 191e63c5.
+Found by a model testing the fixes from outside. It is a regression since 191e63c5.
 
 ## Steps
 
@@ -19,3 +19,5 @@ docs/streams.md: streams get no time if a `min` needs the room. docs/releasing.m
 
 Each node's last old instance is retired as `Ahead` with young streams. `Outgoing` is then 0, so `makeWayForSuccessors` cuts nothing.
 `holdsUpRelease` spares it because the fleet has spare rights, and never asks whether any node has room for them.
+
+**Final fix.** J1507's fix (8bc67be7, 03856b18) is undone, with its tests. This case has no test of its own.

@@ -20,3 +20,5 @@ and the borrower has neither an instance nor a call.
 
 `bid.leaves` lets `strangers` take a function's last instance. The callee stays `Awaited` for all of its caller's grace, `meet` gives
 it the free place before any minimum, and `max(inSite, btoi(other.Awaited))` lets nobody take that back.
+
+No fix has been tried. J1573's stays, since it saves confirmed orders.

@@ -7,3 +7,5 @@ if the script runs `bash serve.sh`, a limit that J1826's page admits and the man
 **Promise.** servers.md: a shell's foreground command gets SIGTERM with the shell.
 
 **Cause.** `isInForeground` takes any command with an input of its own for one in the background. `newTermination` leaves out a second shell.
+
+**Test.** `TestProcessesThatAServerStillNeedsOutlastItsStartScript`, "with other input", is the expected failure. No fix has been tried.

@@ -24,15 +24,13 @@ type termination struct {
 	ran                map[int]string // where each process waited as the termination began; none is a trap's
 	othersBy           time.Time      // when the rest get theirs even so, since a server may never end
 	parents            map[int]int    // as the termination began
-	paused             map[int]int64  // commands under a launcher, with what pause returned
-	pausedUntil        time.Time
 }
 
 func newTermination(order Order, first int) *termination {
 	t := &termination{
 		first: first, serving: map[int]bool{}, signalled: map[int]bool{first: true},
 		ran: map[int]string{}, othersBy: time.Now().Add(order.HeadStart),
-		parents: map[int]int{}, paused: map[int]int64{},
+		parents: map[int]int{},
 	}
 	for _, pid := range serversProcesses() {
 		t.ran[pid], t.parents[pid] = waitOf(pid), parentOf(pid)
@@ -42,12 +40,6 @@ func newTermination(order Order, first int) *termination {
 			t.serving[pid] = true
 		}
 	}
-	for pid := range t.serving {
-		if isLaunchedUnderATrap(pid) && !isShell(pid) { // what a second shell runs would not be paused
-			t.paused[pid] = pause(pid)
-		}
-	}
-	t.pausedUntil = time.Now().Add(min(launcherPatience, order.HeadStart/2))
 	return t
 }
 
@@ -64,12 +56,6 @@ func (t *termination) advance(firstEnded bool) {
 			_ = unix.Kill(pid, unix.SIGTERM) // it may just have ended
 		}
 	}
-	for pid := range t.paused {
-		if t.signalled[pid] || time.Now().After(t.pausedUntil) {
-			delete(t.paused, pid)
-			_ = unix.Kill(pid, unix.SIGCONT) // likewise
-		}
-	}
 }
 
 func (t *termination) isAbandoned(pid int, firstEnded bool) bool {
@@ -78,9 +64,7 @@ func (t *termination) isAbandoned(pid int, firstEnded bool) bool {
 		return firstEnded || pid == t.first || t.hasLostASignalledAncestor(pid)
 	}
 	_, ran := t.ran[pid]
-	slept, paused := t.paused[pid]
-	shellSignalled := t.signalled[parent] || paused && sleeps(parent) > slept
-	return ran && shellSignalled && isShell(parent) && isInForeground(pid, parent) && t.isUnmoved(parent)
+	return ran && t.signalled[parent] && isShell(parent) && isInForeground(pid, parent) && t.isUnmoved(parent)
 }
 
 // hasLostASignalledAncestor is true of what a part of a pipeline leaves behind, while the shell waits for the other parts.
