@@ -384,7 +384,7 @@ func (w *world) openStreams(function int, grace time.Duration) {
 		for _, in := range n.deployments[function].instances {
 			if in.Ready {
 				in.Streams, in.StreamGrace = pool.StatedStreams(3000), grace
-				in.pool.core.OpenStream(&in.Instance)
+				in.Streams.Opened()
 			}
 		}
 	}
