@@ -7,6 +7,9 @@ SCENARIO ?= scenarios/onsale-16.yaml
 # Many tests start whole clusters, so packages get at least four cores each.
 TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 3 ? 3 : n)))
 TEST_FLAGS ?=
+# The race detector clears its records of a buffer in place, up to 64 MiB. Mapping them afresh interrupts every core for
+# each page, which stalls a test for minutes on a virtual machine whose host is busy.
+export GORACE ?= clear_shadow_mmap_threshold=67108864
 
 .PHONY: build dist test test-long lint lint-new demo bench generate generate-agents clean
 

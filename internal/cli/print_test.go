@@ -2,12 +2,16 @@ package cli
 
 import (
 	"os"
+	"strings"
+	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 // The commands themselves are tested in test/e2e.
@@ -68,4 +72,19 @@ func Example_explanation() {
 	//   need:     demand is rising
 	//   mode:     the parent is near
 	//   serving:  predicted after 1.00 s, and took 1.20 s
+}
+
+func TestOnlyARevisionThatHasExpiredIsPastItsMaxAge(t *testing.T) {
+	for maxAge, past := range map[time.Duration]bool{manifest.Never: false, 2 * time.Hour: false, time.Minute: true} {
+		var printed strings.Builder
+		cmd := &cobra.Command{}
+		cmd.SetOut(&printed)
+		asReplicas := &apiv1.Revision{
+			Cloned: true, StartTime: durationpb.New(time.Second), MaxAge: durationpb.New(maxAge), Published: timestamppb.New(time.Now().Add(-time.Hour)),
+		}
+		err := printRevisions(cmd, &apiv1.RevisionsResponse{Revisions: []*apiv1.Revision{asReplicas}}, false)
+		if err != nil || strings.Contains(printed.String(), "past its max_age") != past {
+			t.Errorf("an hour into a max_age of %v, the list is (%v):\n%s", maxAge, err, &printed)
+		}
+	}
 }

@@ -79,8 +79,9 @@ func rollbackCommand() *cobra.Command {
 		Short: "Give all of a function's traffic back to an earlier revision",
 		Long: `Give all of a function's traffic back to the code that had it before, as that was
 last refreshed, or to the revision named. Its code and settings come back
-with it; quota, min, idle, every_site and the schedule stay as they are. Replicas load
-today's data. Clones have that of their snapshot, and the command says how old it is.
+with it; quota, min, priority, idle, every_site, hosts, private, rate_limit and the
+schedule stay as they are. Replicas load today's data. Clones have that of their
+snapshot, and the command says how old it is.
 
 To undo only a refresh, name the revision before it. A function that has never had
 other code goes back to that one by itself.
@@ -166,8 +167,10 @@ func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bo
 		}
 		if !r.Cloned {
 			notes = append(notes, "replicas")
-		} else if r.StartTime != nil {
+		} else if r.StartTime != nil && isPastMaxAge(r, time.Now()) {
 			notes = append(notes, "past its max_age")
+		} else if r.StartTime != nil {
+			notes = append(notes, "replicas until it has a new snapshot")
 		}
 		if r.Number == list.RollbackTo {
 			notes = append(notes, "rollback returns here")

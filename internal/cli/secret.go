@@ -26,7 +26,7 @@ func secretCommand() *cobra.Command {
 		Use:   "secret",
 		Short: "Keep passwords and keys out of manifests and snapshots",
 		Long: `Secrets are stored encrypted, and no command shows one. A function reads those
-that its manifest lists under "secrets", with sdk.Secret or, in a cloned server,
+that its manifest lists under "secrets", with sdk.Secret or, in a server,
 from /run/secrets. A server gets those under "start_secrets" and "secret_env" as it
 starts, so they are in its snapshot. Those under "databases" hold PostgreSQL
 addresses, and only its nodes read them.`,

@@ -16,8 +16,8 @@ func setCommand() *cobra.Command {
 		Short: "Change a function's quota, min or priority without a deploy",
 		Long: `Change a function's quota, min or priority. That makes no revision and restarts nothing.
 The command returns once the nodes go by the new values. Instances above a lowered quota
-first finish their requests; if the quota does not hold after 30 s, and up to a minute
-more for the grace of streams, the command fails.
+first finish their requests; if the quota does not hold after 30 s, plus the function's
+stream_grace and grace, the command fails.
 
 A value stays through restarts, rollbacks and deploys, until it is set again or a deploy's
 manifest changes that key. A deploy that would lower a value which was raised here is refused.`,

@@ -40,6 +40,11 @@ func describeStart(fn manifest.Function) string {
 		"ready in milliseconds and sharing its memory; docs/cloning.md says what that asks of the program.", cost, manifest.FileName)
 }
 
+func isPastMaxAge(r *apiv1.Revision, now time.Time) bool {
+	maxAge := r.MaxAge.AsDuration()
+	return maxAge != manifest.Never && now.Sub(cmp.Or(r.Started, r.Published).AsTime()).Round(time.Second) >= maxAge
+}
+
 // describeData says how old the data is that a revision's new instances begin with.
 func describeData(function string, r *apiv1.Revision, now time.Time) string {
 	if !r.Cloned {
@@ -47,7 +52,7 @@ func describeData(function string, r *apiv1.Revision, now time.Time) string {
 	}
 	started := cmp.Or(r.Started, r.Published).AsTime()
 	age, maxAge := max(now.Sub(started), 0).Round(time.Second), r.MaxAge.AsDuration()
-	if maxAge != manifest.Never && age >= maxAge {
+	if isPastMaxAge(r, now) {
 		return fmt.Sprintf("Revision %d's snapshot is %v old, past its max_age of %v. Until it is renewed its instances are replicas, "+
 			"which load their data as they start.", r.Number, age, maxAge)
 	}

@@ -288,9 +288,27 @@ func (dr *drainer) rightsInLedger() (rights int) {
 	return rights
 }
 
-// recipients names a few nodes that answer and are in service. It prefers this
-// site's, and of those the ones that have an image.
+// recipients names a few nodes that answer and are in service. It prefers those that
+// have etcd, then this site's, and of those the ones that have an image.
 func (dr *drainer) recipients(ctx context.Context) []string {
+	var lastResort []string
+	for _, names := range dr.candidates() {
+		withEtcd, without := api.ImagesInService(ctx, dr.peers, names)
+		if len(withEtcd) > 0 {
+			return bestEquipped(withEtcd)
+		}
+		if len(lastResort) == 0 {
+			lastResort = bestEquipped(without)
+		}
+		if len(lastResort) > 0 && dr.catalog.ReadTime() == 0 { // no right can move from here, so any will do
+			break
+		}
+	}
+	return lastResort
+}
+
+// candidates lists the other members that are meant to run instances, in batches to ask at once. This site's come first.
+func (dr *drainer) candidates() [][]string {
 	const batch = 16
 	var near, far []string
 	for _, m := range dr.catalog.View().Members {
@@ -302,18 +320,14 @@ func (dr *drainer) recipients(ctx context.Context) []string {
 			far = append(far, m.Name)
 		}
 	}
-	for _, group := range [][]string{near, far} {
-		for names := range slices.Chunk(group, batch) {
-			images := api.ImagesInService(ctx, dr.peers, names)
-			recipients := slices.SortedFunc(maps.Keys(images), func(a, b string) int { return images[b] - images[a] })
-			if len(recipients) > 0 {
-				hasFewer := func(name string) bool { return images[name] < images[recipients[0]] }
-				equipped := slices.DeleteFunc(slices.Clone(recipients), hasFewer)
-				return equipped[:min(len(equipped), rules.Recipients)]
-			}
-		}
-	}
-	return nil
+	return slices.AppendSeq(slices.Collect(slices.Chunk(near, batch)), slices.Chunk(far, batch))
+}
+
+// bestEquipped names a few of the nodes that have the most images.
+func bestEquipped(images map[string]int) []string {
+	nodes := slices.SortedFunc(maps.Keys(images), func(a, b string) int { return images[b] - images[a] })
+	equipped := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return images[name] < images[nodes[0]] })
+	return equipped[:min(len(equipped), rules.Recipients)]
 }
 
 // leave drains a node that has been told to stop, as far as time allows, and

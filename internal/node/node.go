@@ -34,6 +34,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/pgpool"
 	"github.com/forktree/forktree/internal/serve/dispatch"
@@ -49,6 +50,7 @@ type node struct {
 	events    event.Log
 	output    output.Log
 	past      history.Log
+	starts    reads.History
 	witness   fence.Witness
 	clock     wallclock.Clock
 	databases *pgpool.Pools
@@ -156,7 +158,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.loop.start(&dispatch.Node{
 		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room), Spares: n.StandbyLimit > 0 && !n.ReserveOnly,
-		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add, Now: n.clock.Now,
+		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add, Now: n.clock.Now, History: &n.starts,
 	})
 	n.transport.Handle(transport.Pages, n.depot.ServeConn)
 	n.transport.Handle(mesh.Protocol, n.mesh.Accept)

@@ -28,7 +28,7 @@ func (n *node) serve(stop context.Context) error {
 	defer cancel()
 	scrape := n.metricsHandler()
 	publisher := publish.New(publish.Config{
-		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
+		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime, History: &n.starts,
 		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now, FetchImage: oci.FetchBehind(n.hasMetrics),
 	})
 	go publisher.Run(ctx)
@@ -59,7 +59,7 @@ func (n *node) serve(stop context.Context) error {
 	if err != nil {
 		return fmt.Errorf("opening the gateway: %w", err)
 	}
-	go inner.Serve()
+	inner.Serve()
 	defer inner.Close()
 
 	n.loop.awaitOrders(stop)
@@ -79,7 +79,7 @@ func (n *node) serve(stop context.Context) error {
 	if n.certificates != nil {
 		front.UseTLS(n.certificates)
 	}
-	go front.Serve()
+	front.Serve()
 	defer front.Close()
 
 	if listener, err = n.listenControl(); err != nil {
@@ -102,7 +102,7 @@ func (n *node) serve(stop context.Context) error {
 	case <-n.catalog.Done():
 		return n.catalog.Err()
 	case <-stop.Done():
-		n.shutDown(control, front, publisher, stopFencing)
+		n.shutDown(control, front, inner, publisher, stopFencing)
 		n.keepQuorum(n.signalled)
 		return nil
 	}

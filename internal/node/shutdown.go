@@ -31,7 +31,7 @@ const (
 )
 
 // shutDown finishes or explicitly fails all that the node has accepted.
-func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *publish.Publisher, stopFencing func()) {
+func (n *node) shutDown(control *api.Server, front, inner *gateway.Server, publisher *publish.Publisher, stopFencing func()) {
 	draining, cancel := context.WithTimeout(context.Background(), n.DrainTimeout)
 	defer cancel()
 	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
@@ -50,6 +50,11 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 	// Deploys, removals and fencing all bring rights to the node that carries them out.
 	stopFencing()
 	control.FinishCalls(draining)
+	defer inner.AwaitFinishing(closing) // callees on other nodes, which may outlast their callers here
+	trialGrace, cancel := context.WithTimeout(context.Background(), graceLimit)
+	defer cancel()
+	defer publisher.AwaitTrials(trialGrace) // which may outlast the drain, as an instance's does
+	publisher.AwaitTrials(draining)
 	n.drainer.settle(draining)
 
 	front.Drain(closing)
@@ -64,6 +69,7 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 	if n.finishInstances(closing, together); draining.Err() == nil && !mayBeCalled {
 		return
 	}
+	n.mesh.Drain(closing) // an answer that was read ahead outlasts its instance
 	lastWord, cancel := context.WithTimeout(context.Background(), lastWordTime)
 	defer cancel()
 	if late {

@@ -111,6 +111,8 @@ type Local struct {
 	Capacity int // instances that it has or can have at once
 	// Of Live, Streaming are retired and wait for their streams. Stopping are the other retired ones that have not ended at once.
 	Streaming, Stopping int `cbor:",omitempty"`
+	// Tied says that an instance has lasting streams. Retired for its right, it would serve nobody for all of their grace.
+	Tied bool `cbor:",omitempty"`
 	// Stalled says that a start is overdue, or has just been given up for that. Overdue are those of Live not to count on.
 	Stalled bool `cbor:",omitempty"`
 	Overdue int  `cbor:",omitempty"`
@@ -220,6 +222,7 @@ type Outlook struct {
 	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.
 	FleetWanted int `cbor:",omitempty"`
 	// Busy is the whole instances that the requests would keep busy, as far as cores allow, and 1 at least if there are any.
+	// It stays above Running while the instances are too few on average: see demand.Backlog.
 	Busy int `cbor:",omitempty"`
 	// Bare are the sites with no image, and none on its way, of a function that asks for one in each.
 	Bare int `cbor:",omitempty"`
@@ -291,6 +294,8 @@ type SiteSummary struct {
 	Replacing, Lone int `cbor:",omitempty"`
 	// Unwanted are those of Live that are neither ready nor to be replaced, as when streams outlast a scale-in.
 	Unwanted int `cbor:",omitempty"`
+	// Retired are those of Live that will serve no more: see Local.Streaming and Local.Stopping.
+	Retired int `cbor:",omitempty"`
 
 	// Lookahead is how far ahead of demand its copies must start.
 	Lookahead time.Duration `cbor:",omitempty"`
@@ -327,8 +332,14 @@ type SiteSummary struct {
 	Reserve int `cbor:",omitempty"`
 	// Hosts says that one of its nodes is in service, and fit to run a function that asks for an image in every site.
 	Hosts bool `cbor:",omitempty"`
+	// Tied is as in Local.
+	Tied bool `cbor:",omitempty"`
 	// Vacant says that it has room which no function is allotted.
 	Vacant bool `cbor:",omitempty"`
+	// WouldBorrow says that calls wait for the function's first instance, and that only a place of its callers' could be had for it.
+	WouldBorrow bool `cbor:",omitempty"`
+	// Placeless says that such calls wait, and that not even a caller has a place to lend.
+	Placeless bool `cbor:",omitempty"`
 	// Departing are the rights in use on nodes that drain, which cannot serve their instances' successors.
 	Departing int `cbor:",omitempty"`
 	// Successors are the rights that it needs beyond Ready, to start slow instances before it ends those that they replace.
@@ -386,6 +397,11 @@ type SitePlan struct {
 	Due int `cbor:",omitempty"`
 	// Cornered says that the function is called, and that no other site has room for it.
 	Cornered bool `cbor:",omitempty"`
+	// MayBorrow goes to one more site at a time; see SiteSummary.WouldBorrow. EarlierLoans are the places that other callees may be taking in other sites.
+	MayBorrow    bool `cbor:",omitempty"`
+	EarlierLoans int  `cbor:",omitempty"`
+	// OtherSitesRun is the lasting instances that they have, if the function calls any.
+	OtherSitesRun int `cbor:",omitempty"`
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // A Runtime turns artifacts into snapshots, and starts instances from those: as
@@ -66,6 +67,8 @@ type CloneSpec struct {
 	Hold func(gone <-chan struct{}) error
 	// MustDeclare says that a replica can take the clone's place, and lets it end with ErrUndeclaredCall.
 	MustDeclare bool
+	// History, unless nil, is told how a replica's start went.
+	History *reads.History
 }
 
 // An Instance is one cloned process. It runs as many requests at a time as its

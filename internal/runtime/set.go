@@ -44,19 +44,24 @@ func (s Set) Start(ctx context.Context, spec CloneSpec) (Instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !spec.Function.Cloned() && !spec.Function.TriesNewSecret() {
+	// The replica may stand in for a clone, or for one with the former secret, which would have had its data.
+	standsIn := spec.Function.Cloned() || spec.Function.TriesNewSecret()
+	if !standsIn && !reads.LacksStandard(spec.Function) {
 		return r.Start(ctx, spec)
 	}
-	// The replica stands in for a clone, or for one with the former secret, which would have had its data.
 	ctx, record := reads.WithRecord(ctx)
 	defer record.Seal()
 	replica, err := r.Start(ctx, spec)
-	if lacks := record.Lacks(spec.Function); err == nil && lacks != "" {
+	if err != nil {
+		return replica, err
+	}
+	if lacks := record.Lacks(spec.Function); standsIn && lacks != "" {
 		replica.Stop()
 		<-replica.Gone()
 		return nil, errors.New(lacks)
 	}
-	return replica, err
+	spec.History.Add(spec.Function, record)
+	return replica, nil
 }
 
 func (s Set) Artifact(ctx context.Context, img *image.Image) (Artifact, error) {

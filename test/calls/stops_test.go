@@ -3,6 +3,7 @@ package calls_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -75,6 +76,58 @@ func TestLastCallComesBackToAStoppingNodeByWayOfAnother(t *testing.T) {
 	if must(t, node.Stop(patience)); len(receipts.arrived) == before || strings.Contains(node.LogTail(20), "open call") {
 		t.Error("the last call was cut off")
 	}
+}
+
+func TestStopOfACallersNodeWaitsForACalleeThatGoesOnAfterItsAnswer(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "go", []int{4})
+	node := s.Nodes[3]
+	node.Args = append(node.Args, "--drain-timeout=80s", "--drain-delay=0s")
+	clustertest.Restart(t, node)
+	checkout, ledger, saving := s.function("checkout", "ledger"), s.function("ledger"), s.newStop("saving")
+	ledger.Quota, ledger.Concurrency, ledger.StreamGrace, ledger.IdleTimeout, ledger.Timeout = 1, 8, 5*time.Minute, 5*time.Minute, 5*time.Minute
+	s.deploy(ledger)
+	s.deploy(checkout)
+	s.place("ledger", "s0-n0")
+	s.place("checkout", node.Name)
+	if l, err := s.send(node.Name, "checkout", "to=ledger&flush=204&last="+saving.url, nil); err != nil || l.Status != http.StatusNoContent {
+		t.Fatalf("the order got %v, %v", l, err)
+	}
+	await(t, "the callee's work", saving.arrived)
+	stopped := make(chan error, 1)
+	go func() { stopped <- node.Stop(patience) }()
+	select {
+	case <-saving.gaveUp:
+		t.Fatal("the callee was cancelled")
+	case err := <-stopped:
+		t.Fatalf("the node ended before the callee, with %v", err)
+	case <-time.After(8 * time.Second): // in which it would have done all else
+	}
+	saving.open()
+	must(t, await(t, "the stop", stopped))
+}
+
+func TestStopWithNoSuccessorFinishesADownloadThoughAFunctionHasCalls(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "node", []int{2}, "--room=0")
+	node := s.Nodes[1]
+	node.Args = append(node.Args, "--room=4", "--drain-timeout=80s", "--drain-delay=0s")
+	clustertest.Restart(t, node)
+	tickets := s.function("tickets")
+	tickets.StreamGrace, tickets.IdleTimeout = 5*time.Minute, 5*time.Minute
+	s.deploy(tickets)
+	s.deploy(s.function("checkout", "tickets"))
+	s.place("tickets", node.Name)
+	response, err := client.Get(s.Nodes[0].GatewayURL() + "/function/tickets/download")
+	must(t, err)
+	defer response.Body.Close()
+	stopped := make(chan error, 1)
+	go func() { stopped <- node.Stop(patience) }()
+	time.Sleep(8 * time.Second) // in which it would have done all else
+	if got, err := io.Copy(io.Discard, response.Body); err != nil || got != 3e6 {
+		t.Errorf("%d bytes came, and then %v", got, err)
+	}
+	must(t, await(t, "the stop", stopped))
 }
 
 func TestANodeWhoseDrainEndsAStreamPassesItsRightOn(t *testing.T) {

@@ -147,3 +147,32 @@ func TestHoldConfirmedWithoutEtcdOutlastsARestartOfAllAndTheLossOfItsNodesDisk(t
 	must(t, errors.Join(taker.Kill(), other.Kill(), os.RemoveAll(taker.Dir()), voter.Restart(), taker.Restart(), other.Restart()))
 	awaitHeld(t, cluster, 2)
 }
+
+func TestDrainGivesNoRightToANeighbourThatLacksEtcd(t *testing.T) {
+	t.Parallel()
+	const voter, leaver, neighbour = "s0-n0", "s1-n0", "s1-n1"
+	tr := trial.Start(t, trial.Config{
+		Config: local.Config{
+			Sites: []int{1, 2}, Links: linksWith(2 * time.Millisecond),
+			Customize: func(node *local.NodeSpec) { node.Voter = node.Name == voter },
+		},
+		Functions: []trial.Function{{Name: checkout, Quota: 1, Unrecorded: true}},
+	})
+	tr.Deploy(checkout, leaver)
+	tr.Scale(trial.Hold(checkout, 1, leaver))
+	defer tr.CutNodesApart([]string{neighbour}, []string{voter})()
+	clustertest.Eventually(t, func() error {
+		if !tr.Status(neighbour).WithoutEtcd {
+			return errors.New("the neighbour still has etcd")
+		}
+		return nil
+	})
+	_, err := tr.Node(leaver).Client().Drain(t.Context(), &apiv1.DrainRequest{Name: leaver, Force: true})
+	must(t, err)
+	clustertest.Eventually(t, func() error {
+		if rights := tr.Status(voter).Functions[checkout].GetRights(); rights != 1 {
+			return fmt.Errorf("the only node in service that has etcd has %d rights", rights)
+		}
+		return nil
+	})
+}

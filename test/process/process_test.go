@@ -63,21 +63,26 @@ func TestPromisesHoldWhileNodesDie(t *testing.T) {
 	}
 }
 
-func TestUnfitNodeIsNeverChosen(t *testing.T) {
-	fn, artifact := processtest.Unruly(t)
-	const unfit = "s0-n2"
-	// That node's Python differs by one byte at its end.
-	python, _ := filepath.EvalSymlinks("/usr/bin/python3")
+// startWithOtherPython starts three nodes. The Python of those named differs by one byte at its end.
+func startWithOtherPython(t *testing.T, unfit ...string) (cluster *local.Cluster, python string) {
+	python, _ = filepath.EvalSymlinks("/usr/bin/python3")
 	other := filepath.Join(t.TempDir(), "python")
 	program, _ := os.ReadFile(python)
 	if err := os.WriteFile(other, append(program, 0), 0o755); err != nil {
 		t.Fatal(err)
 	}
-	cluster := clustertest.Start(t, local.Config{Sites: []int{3}, Args: []string{"--room=2"}, Customize: func(spec *local.NodeSpec) {
-		if spec.Name == unfit {
+	cluster = clustertest.Start(t, local.Config{Sites: []int{3}, Args: []string{"--room=2"}, Customize: func(spec *local.NodeSpec) {
+		if slices.Contains(unfit, spec.Name) {
 			spec.Prefix = []string{testenv.Tool(t, "unshare"), "--mount", "sh", "-c", `mount --bind "$0" ` + python + ` && exec "$@"`, other}
 		}
 	}})
+	return cluster, python
+}
+
+func TestUnfitNodeIsNeverChosen(t *testing.T) {
+	fn, artifact := processtest.Unruly(t)
+	const unfit = "s0-n2"
+	cluster, python := startWithOtherPython(t, unfit)
 	warnings := strings.Join(clustertest.Deploy(t, cluster, fn, artifact, "s0-n0").Warnings, "\n")
 	if !strings.Contains(warnings, "1 of 3 nodes, with 33% of the fleet's room") || !strings.Contains(warnings, unfit+": this node's "+python) {
 		t.Errorf("the deploy warns: %s", warnings)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/trial"
@@ -93,23 +94,45 @@ except TimeoutError: conn.close()`)
 	}
 }
 
-// No node can count a connection that its host still holds from before the restart; docs/promises.md says so.
-func TestRestartedNodeKeepsItsNewConnectionsWithinTheLimit(t *testing.T) {
+// restartUnderAQuery kills a node whose one permit is in use, and returns the host's side of that connection.
+func restartUnderAQuery(t *testing.T) (listener net.Listener, busy net.Conn, connect func() string, killed time.Time) {
 	t.Parallel()
 	node, listener, dial := startCaller(t, 1)
-	connect := "try: " + dial + `.sendall(b"slow query"); answer = "connected"` + "\nexcept OSError: answer = 'refused'"
-	clustertest.Eventually(t, func() error { return differs(python(t, node.GatewayURL(), connect), "connected") })
+	connect = func() string {
+		return python(t, node.GatewayURL(), "try: "+dial+`.sendall(b"slow query"); answer = "connected"`+"\nexcept OSError: answer = 'refused'")
+	}
+	clustertest.Eventually(t, func() error { return differs(connect(), "connected") })
 	busy, err := listener.Accept()
 	check(t, err)
-	defer busy.Close()
+	t.Cleanup(func() { busy.Close() })
+	killed = time.Now()
 	check(t, node.Kill())
 	check(t, node.Restart())
 	check(t, node.WaitReady(t.Context()))
 	clustertest.Eventually(t, func() error { return differs(python(t, node.GatewayURL(), "answer = 1"), "1") })
-	clustertest.Eventually(t, func() error { return differs(python(t, node.GatewayURL(), connect), "connected") })
+	return listener, busy, connect, killed
+}
+
+func TestRestartedNodeKeepsThePlaceOfAConnectionUntilItsHostClosesIt(t *testing.T) {
+	_, busy, connect, killed := restartUnderAQuery(t)
+	for range 2 { // the first may find the node still without its permit
+		if got := connect(); got != "refused" && time.Since(killed) < time.Minute { // when the kernel forgets it
+			t.Fatalf("a second connection under a limit of 1 was %s", got)
+		}
+	}
+	busy.Close()
+	clustertest.Eventually(t, func() error { return differs(connect(), "connected") })
+}
+
+// The notice is answered by a reset, which leaves the node no socket to count.
+func TestRestartedNodeKeepsItsNewConnectionsWithinTheLimit(t *testing.T) {
+	listener, busy, connect, _ := restartUnderAQuery(t)
+	_, err := busy.Write([]byte("a notice"))
+	check(t, err)
+	clustertest.Eventually(t, func() error { return differs(connect(), "connected") })
 	held, err := listener.Accept()
 	check(t, err)
 	defer held.Close()
 	testenv.KnownBug(t, "K75").Errorf("the host has accepted %v under a limit of 1, and has yet to close %v", held.RemoteAddr(), busy.RemoteAddr())
-	check(t, differs(python(t, node.GatewayURL(), connect), "refused"))
+	check(t, differs(connect(), "refused"))
 }

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -142,4 +145,58 @@ func TestDrainKeepsTheOnlyRightsInstanceWhileItsHostIsDown(t *testing.T) {
 	}
 	l.down.Store(false)
 	check(t, l.drain(t, 2*time.Minute))
+}
+
+func TestDrainKeepsTheLastInstancesUntilAnotherNodeCanRunThem(t *testing.T) {
+	t.Parallel()
+	fn, artifact := processtest.Unruly(t)
+	fn.Min = 1
+	cluster, _ := startWithOtherPython(t, "s0-n1", "s0-n2")
+	clustertest.Deploy(t, cluster, fn, artifact, "s0-n0")
+	l := &leaver{Node: cluster.Node("s0-n0")}
+	check(t, differs(python(t, l.GatewayURL(), "answer = 1"), "1"))
+	clustertest.Eventually(t, func() error {
+		err := l.drain(t, 3*time.Second)
+		if err == nil {
+			t.Fatal("the drain has ended the last instance")
+		} else if strings.Contains(err.Error(), "can run "+fn.Name) {
+			return nil
+		}
+		return err
+	})
+	check(t, differs(python(t, cluster.Node("s0-n1").GatewayURL(), "answer = 1"), "1"))
+	clustertest.Deploy(t, cluster, fn, artifact, "s0-n1")
+	check(t, l.drain(t, 2*time.Minute))
+}
+
+func TestReadinessFailsWhileEveryStartDoes(t *testing.T) {
+	t.Parallel()
+	l := newLeaver(t, 1, 1, 0)
+	l.down.Store(true)
+	status, err := l.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+	check(t, err)
+	if len(status.Instances) != 1 || status.Instances[0].Pid <= 0 {
+		t.Fatalf("the instances are %v", status.Instances)
+	}
+	check(t, syscall.Kill(int(status.Instances[0].Pid), syscall.SIGKILL))
+	buyer := http.Client{Timeout: time.Second} // the function's deadline is long
+	refuses := func() error {
+		response, err := buyer.Get(l.GatewayURL() + "/function/" + l.function + "/")
+		if os.IsTimeout(err) {
+			return nil
+		}
+		check(t, err)
+		if response.Body.Close(); response.StatusCode < http.StatusTooManyRequests {
+			return fmt.Errorf("a buyer got %s", response.Status)
+		}
+		return nil
+	}
+	clustertest.Eventually(t, refuses)
+	bug := testenv.KnownBug(t, "J2047")
+	for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
+		check(t, refuses())
+	}
+	if response, _ := clustertest.Get(t, l.GatewayURL()+"/readyz?function="+l.function); response.StatusCode == http.StatusOK {
+		bug.Errorf("the node is ready, and has answered no buyer for 8 s")
+	}
 }

@@ -50,7 +50,7 @@ func inBothRuntimes(t *testing.T, test func(*shop)) {
 	}
 }
 
-func newShop(t *testing.T, runtime string) *shop {
+func newShop(t *testing.T, runtime string, nodeArgs ...string) *shop {
 	s := &shop{T: t, dir: t.TempDir()}
 	if runtime == manifest.RuntimeProcess {
 		processtest.Need(t, "shop-node")
@@ -73,7 +73,7 @@ func newShop(t *testing.T, runtime string) *shop {
 	s.other = httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(s.prices.Close)
 	t.Cleanup(s.other.Close)
-	s.cluster = clustertest.Start(t, local.Config{Sites: []int{3}, Args: []string{"--standby-mb=256"}})
+	s.cluster = clustertest.Start(t, local.Config{Sites: []int{3}, Args: append(nodeArgs, "--standby-mb=256")})
 	return s
 }
 

@@ -3,14 +3,24 @@ package starts
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
@@ -307,4 +317,265 @@ func TestRollbackIsRefusedIfReplicasFailWithASecretsPresentFile(t *testing.T) {
 	s.setKey("B")
 	s.run("rollback", "shop")
 	s.awaitQuote("first 5000B")
+}
+
+func TestRollbackIsTriedThoughEtcdStallsAsItBegins(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secrets: [key]")
+	s.run("deploy", s.dir)
+	s.run("deploy", s.dir, "-e", "CODE=second", "-e", "ANY_KEY=1")
+	s.setKey("invalid")
+	rollBack := func() error { // through the node that goes on, and with no call before it that would outwait the stall
+		_, err := s.cluster.Nodes[0].Client().SetTraffic(s.Context(), &apiv1.SetTrafficRequest{Function: "shop", Rollback: true})
+		return err
+	}
+	if err := rollBack(); !strings.Contains(fmt.Sprint(err), "present value of key") {
+		t.Fatalf("with no stall it ended with %v", err)
+	}
+	for _, node := range s.cluster.Nodes[1:] {
+		s.must(node.Pause())
+		resumed := make(chan error, 1)
+		time.AfterFunc(5*time.Second, func() { resumed <- node.Resume() })
+		defer func() { s.must(<-resumed) }()
+	}
+	if rollBack() == nil {
+		t.Error("the traffic went to replicas that cannot start")
+	}
+}
+
+func TestRollbackIsRefusedIfAClonesHookFailsWithASecretsPresentFile(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secrets: [key]\nafter_clone: /log-in\n" + s.cloned("never"))
+	s.run("deploy", s.dir, "-e", "EXITS=1")
+	s.run("deploy", s.dir, "-e", "CODE=second", "-e", "ANY_KEY=1")
+	s.setKey("invalid")
+	s.must(s.failsWith([]string{"rollback", "shop", "--wait", "1s"}, "nothing was changed", "present value of key"))
+	s.status.Store(http.StatusServiceUnavailable) // which a fresh start would not survive
+	s.setKey("B")
+	s.run("rollback", "shop")
+	s.awaitQuote("first 5000")
+}
+
+func TestRollbackIsRefusedIfAGoFunctionFailsWithASecretsPresentValue(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"replicas", "clones"} {
+		t.Run(kind, func(t *testing.T) {
+			s, lines := newShop(t, manifest.RuntimeWasm), "secrets: [key]\n"
+			if kind == "clones" {
+				lines += s.cloned("never")
+			}
+			s.setKey("A")
+			s.write(lines)
+			s.run("deploy", s.dir, "-e", "LOGS_IN=1")
+			s.run("deploy", s.dir, "-e", "CODE=second")
+			s.setKey("invalid")
+			s.must(s.failsWith([]string{"rollback", "shop", "--wait", "0"}, "nothing was changed", "present value of key", "the login failed"))
+			s.setKey("B")
+			s.run("rollback", "shop", "--wait", "0")
+			s.awaitQuote("first 5000")
+		})
+	}
+}
+
+func TestRollbackIsRefusedIfAClonesSampleFailsWithASecretsPresentFile(t *testing.T) {
+	t.Parallel()
+	s, bug := newShop(t, manifest.RuntimeProcess), testenv.KnownBug(t, "J2242")
+	s.setKey("A")
+	s.write("secrets: [key]\nsample: {path: /pay}\n" + s.cloned("never"))
+	s.run("deploy", s.dir)
+	s.run("deploy", s.dir, "-e", "CODE=second", "-e", "ANY_KEY=1")
+	s.setKey("invalid")
+	if said, err := s.command("rollback", "shop", "--wait", "0").CombinedOutput(); err == nil {
+		bug.Errorf("the traffic went to clones that cannot become ready: %s", said)
+	} else if !strings.Contains(string(said), "present value of key") {
+		t.Errorf("%v: %s", err, said)
+	}
+}
+
+func TestRollbackOfACanaryIsRefusedIfTheMainRevisionCannotStart(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secrets: [key]")
+	s.run("deploy", s.dir)
+	s.run("deploy", s.dir, "-e", "CODE=second", "-e", "ANY_KEY=1", "--traffic", "50")
+	s.setKey("invalid")
+	s.restartWith(func() {})
+	s.must(s.failsWith([]string{"rollback", "shop", "--wait", "0"}, "nothing was changed", "present value of key"))
+	s.setKey("B")
+	s.run("rollback", "shop", "--wait", "0")
+	s.awaitQuote("first 5000B")
+}
+
+// restartWith makes a change while all nodes are down, and returns once etcd takes changes again.
+func (s *shop) restartWith(change func()) {
+	for _, node := range s.cluster.Nodes {
+		s.must(node.Kill())
+	}
+	change()
+	clustertest.Restart(s, s.cluster.Nodes...)
+	clustertest.Eventually(s, func() error {
+		_, err := s.cluster.Client().SetSecret(s.Context(), "other", []byte("unused"))
+		return err
+	})
+}
+
+func (s *shop) changeJoinToken() {
+	former := filepath.Join(s.TempDir(), "former")
+	s.must(os.WriteFile(former, []byte(s.cluster.JoinToken()), 0o600))
+	for _, node := range s.cluster.Nodes {
+		node.Args = append([]string{"--former-token-file=" + former}, node.Args...)
+	}
+	s.restartWith(func() { s.must(s.cluster.SetJoinToken(identity.NewToken())) })
+}
+
+func TestRollbackAfterANewJoinTokenDoesWithTheSecretInItsSnapshot(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secret_env: {KEY: key}")
+	s.run("deploy", s.dir)
+	s.run("deploy", s.dir, "-e", "CODE=second")
+	s.changeJoinToken()
+	s.run("rollback", "shop", "--wait", "0")
+	s.awaitQuote("first 5000A")
+}
+
+func TestRollbackIsRefusedIfASecretWasSetUnderAnotherJoinToken(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeWasm)
+	s.setKey("A")
+	s.write("secrets: [key]")
+	s.run("deploy", s.dir)
+	s.write("")
+	s.run("deploy", s.dir, "-e", "CODE=second")
+	s.changeJoinToken()
+	s.must(s.failsWith([]string{"rollback", "shop", "--wait", "0"}, "nothing was changed", "another join token"))
+	s.setKey("A")
+	s.run("rollback", "shop", "--wait", "0")
+	s.awaitQuote("first 5000")
+}
+
+func TestStatusAndDrainHeedADeletedSecretThatIsReadLater(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	s.write("secrets: [key]\nquota: 1")
+	s.run("deploy", s.dir)
+	s.awaitQuote("first 5000A")
+	s.run("secret", "delete", "key", "--force")
+	if err := s.failsWith([]string{"status"}, "deleted secret key"); err != nil {
+		t.Error(err)
+	}
+	if s.drainSole("the secret key to be set", 1) == nil {
+		t.Error("the drain has ended the replica")
+	}
+}
+
+// shopWithNoPermitLeft has two revisions of clones. The first has a hook, and the second holds all permits.
+func shopWithNoPermitLeft(t *testing.T, hook string) *shop {
+	s := newShop(t, manifest.RuntimeProcess)
+	s.setKey("A")
+	common := fmt.Sprintf("secrets: [key]\nmin: 1\nconnection_limits: {%q: 4}\n", s.other.Listener.Addr()) + s.cloned("never")
+	s.write(common + "after_clone: " + hook)
+	s.run("deploy", s.dir, "-e", "POOL="+s.other.URL)
+	s.write(common)
+	s.run("deploy", s.dir, "-e", "POOL="+s.other.URL, "-e", "CODE=second")
+	s.awaitQuote("second 5000")
+	for held := range 4 { // the first revision's permits may still be on their way back
+		clustertest.Eventually(t, func() error {
+			if response, _ := clustertest.Get(t, s.url()+"open"); response.StatusCode != http.StatusOK {
+				return fmt.Errorf("connection %d got no permit", held+1)
+			}
+			return nil
+		})
+	}
+	return s
+}
+
+func TestRollbackIsRefusedIfAHookFailsWithASecretThoughNoPermitIsLeft(t *testing.T) {
+	t.Parallel()
+	s, bug := shopWithNoPermitLeft(t, "/open-and-log-in"), testenv.KnownBug(t, "J2162")
+	s.setKey("invalid")
+	if said, err := s.command("rollback", "shop", "--wait", "0").CombinedOutput(); err == nil {
+		bug.Errorf("the traffic went to clones that cannot start: %s", said)
+	} else if !strings.Contains(string(said), "present value of key") {
+		t.Errorf("%v: %s", err, said)
+	}
+}
+
+func TestTrialCloneThatGetsNoPermitHoldsUpNoRollback(t *testing.T) {
+	t.Parallel()
+	s := shopWithNoPermitLeft(t, "/open")
+	s.setKey("B")
+	s.run("rollback", "shop", "--wait", "0")
+	if main := s.revisions(); !slices.ContainsFunc(main, func(r *apiv1.Revision) bool { return r.Number == 1 && r.Percent == 100 }) {
+		t.Errorf("the revisions are %v", main)
+	}
+}
+
+func TestRollbackOfClonesWorksThoughTheirDatabaseIsFull(t *testing.T) {
+	t.Parallel()
+	const quota = 6
+	s, bug := newShop(t, manifest.RuntimeProcess), testenv.KnownBug(t, "J2145")
+	database, err := net.Listen("tcp", "127.0.0.1:0")
+	s.must(err)
+	defer database.Close()
+	var sessions atomic.Int32
+	go func() {
+		for conn, err := database.Accept(); err == nil; conn, err = database.Accept() {
+			go func() {
+				defer conn.Close()
+				if sessions.Add(1) <= quota {
+					fmt.Fprint(conn, "hello")
+					_, _ = io.Copy(io.Discard, conn)
+				}
+				sessions.Add(-1)
+			}()
+		}
+	}()
+	s.setKey("A")
+	s.other = &httptest.Server{Listener: database} // which the manifest allows
+	s.write(fmt.Sprintf("secrets: [key]\nafter_clone: /greeted\nquota: %d\n", quota) + s.cloned("never"))
+	port := fmt.Sprint("DATABASE=", database.Addr().(*net.TCPAddr).Port)
+	s.run("deploy", s.dir, "-e", port)
+	s.run("deploy", s.dir, "-e", port, "-e", "CODE=second")
+	s.setKey("B")
+	s.run("scale", "shop", fmt.Sprint(quota))
+	if said, err := s.command("rollback", "shop", "--wait", "0").CombinedOutput(); strings.Contains(string(said), "present value of key") {
+		bug.Errorf("%s", said)
+	} else if err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
+}
+
+func TestTrialCloneHasItsGraceThoughTheDrainTimeoutIsShorter(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess, "--drain-delay=0s", "--drain-timeout=1s")
+	var took, finished atomic.Int32
+	s.other = httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		map[string]*atomic.Int32{"/took": &took, "/finished": &finished}[r.URL.Path].Add(1)
+	}))
+	defer s.other.Close()
+	s.setKey("A")
+	common := "secrets: [key]\nmin: 0\nidle: 1s\ngrace: 20s\n" + s.cloned("never")
+	s.write(common + "after_clone: /job")
+	s.run("deploy", s.dir, "-e", "POOL="+s.other.URL)
+	s.write(common)
+	s.run("deploy", s.dir, "-e", "CODE=second")
+	s.setKey("B")
+	before := took.Load()
+	s.run("rollback", "shop", "--wait", "0")
+	var stops errgroup.Group
+	for _, node := range s.cluster.Nodes {
+		stops.Go(func() error { return node.Stop(time.Minute) })
+	}
+	s.must(stops.Wait())
+	if took.Load() == before || finished.Load() != took.Load() {
+		t.Errorf("clones took %d jobs, %d of them before the rollback, and finished %d", took.Load(), before, finished.Load())
+	}
 }

@@ -84,6 +84,9 @@ func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
 			return nil
 		})
 		sell(t, node.GatewayURL(), &answers)
+		if i == 0 { // which the commands ask
+			current.run("token", "create", "midway", "--role", "viewer")
+		}
 	}
 	sellMore()
 	current.deployGreeter("greeter", "min: 3\nclone: true", "Hello")

@@ -131,6 +131,12 @@ func (s *Server) HasCopy(_ context.Context, request *apiv1.HasCopyRequest) (*api
 	return &apiv1.HasCopyResponse{HasCopy: s.config.Publisher.HasCopy(id)}, nil
 }
 
+// ReplicaReads implements StoreService.
+func (s *Server) ReplicaReads(_ context.Context, request *apiv1.ReplicaReadsRequest) (*apiv1.ReplicaReadsResponse, error) {
+	reads, err := json.Marshal(s.config.Publisher.ReplicaReads(request.Function))
+	return &apiv1.ReplicaReadsResponse{ReadsJson: reads}, err
+}
+
 // Inventory implements StoreService.
 func (s *Server) Inventory(context.Context, *apiv1.InventoryRequest) (*apiv1.InventoryResponse, error) {
 	response := &apiv1.InventoryResponse{}

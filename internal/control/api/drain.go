@@ -125,8 +125,8 @@ func (s *Server) FinishCalls(ctx context.Context) {
 }
 
 // ImagesInService asks the nodes how many images they have. It leaves out those
-// that do not answer, or are draining.
-func ImagesInService(ctx context.Context, peers *Peers, nodes []string) map[string]int {
+// that do not answer, or are draining. Those that lack etcd, and so would not hear of new rights, are listed apart.
+func ImagesInService(ctx context.Context, peers *Peers, nodes []string) (withEtcd, without map[string]int) {
 	members := make([]catalog.Member, len(nodes))
 	for i, name := range nodes {
 		members[i].Name = name
@@ -134,11 +134,15 @@ func ImagesInService(ctx context.Context, peers *Peers, nodes []string) map[stri
 	statuses, _ := askEach(ctx, members, func(ctx context.Context, node string) (*apiv1.NodeStatusResponse, error) {
 		return peers.node(node).NodeStatus(ctx, &apiv1.NodeStatusRequest{})
 	})
-	images := map[string]int{}
+	withEtcd, without = map[string]int{}, map[string]int{}
 	for _, status := range statuses {
-		if !status.Draining {
-			images[status.Name] = len(status.Images)
+		switch {
+		case status.Draining:
+		case status.WithoutEtcd || status.Unconfirmed:
+			without[status.Name] = len(status.Images)
+		default:
+			withEtcd[status.Name] = len(status.Images)
 		}
 	}
-	return images
+	return withEtcd, without
 }

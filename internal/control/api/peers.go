@@ -16,6 +16,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
+	"github.com/forktree/forktree/internal/control/publish"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
@@ -102,6 +104,22 @@ func (p *Peers) HasCopy(ctx context.Context, node string, id snapshot.ID) (bool,
 func (p *Peers) Unfit(ctx context.Context, node string, m snapshot.Manifest) (string, error) {
 	response, err := p.node(node).Fit(ctx, &apiv1.FitRequest{Manifest: m.Marshal()})
 	return response.GetUnfit(), plainError(err)
+}
+
+// ReplicaReads implements publish.Peers.
+func (p *Peers) ReplicaReads(ctx context.Context, node, function string) (reads map[string]manifest.HostReads, err error) {
+	response, err := p.store(node).ReplicaReads(ctx, &apiv1.ReplicaReadsRequest{Function: function})
+	if err != nil {
+		return nil, plainError(err)
+	}
+	err = json.Unmarshal(response.ReadsJson, &reads)
+	return reads, err
+}
+
+// TryHere implements publish.Peers.
+func (p *Peers) TryHere(ctx context.Context, node, function string, revision int64) (publish.Trial, error) {
+	response, err := p.store(node).TryHere(ctx, &apiv1.TryHereRequest{Function: function, Revision: revision})
+	return publish.Trial{Made: response.GetMade(), Failure: response.GetFailure()}, plainError(err)
 }
 
 // Inventory implements publish.Peers.

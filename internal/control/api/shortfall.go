@@ -56,6 +56,9 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 			} else if gone := c.view.DeletedSince(r.Spec); len(gone) > 0 && r.Percent > 0 {
 				add(false, "revision %d of %s still starts with the deleted secret %s; set it again, or deploy without it", r.Number, name, strings.Join(gone, " and "))
 			}
+			if gone := c.view.Missing(r.Spec); len(gone) > 0 && r.Percent > 0 {
+				add(false, "revision %d of %s cannot read the deleted secret %s; set it again, or deploy without it", r.Number, name, strings.Join(gone, " and "))
+			}
 			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
 				cure := "a new snapshot is on its way"
 				if fn.Canary.Revision != 0 && !r.Spec.HoldsReplacedSecret() {

@@ -41,7 +41,7 @@ func (s *Server) CreateToken(ctx context.Context, request *apiv1.CreateTokenRequ
 	}
 	err = s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
 		view := s.config.Catalog.View()
-		if view.CheckFormats() != nil {
+		if !view.AllTakeTokens() {
 			return errors.New("some nodes run an older version of forktree, and would refuse the token; upgrade them first")
 		}
 		kept.Hash, kept.Issuer = s.keyring.issuer(view).Hash(token), s.keyring.issuer(view).ID()

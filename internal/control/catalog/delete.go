@@ -57,7 +57,11 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 				remains.Previous = append(remains.Previous, Publication{Snapshot: patch.ID()})
 			}
 		}
-		return append(c.endHolds(r, name), putFunction(key, remains)), nil
+		writes := []clientv3.Op{putFunction(key, remains)}
+		if c.lastOrder(r, name) > 0 { // those that etcd has not heard of end when the name is used again
+			writes = append(c.endHolds(r, name), writes...)
+		}
+		return writes, nil
 	})
 	deletion.subjects = append(deletion.subjects, deletionSubject(name))
 	deletion.yieldsTo = []string{functionSubjects(name), holdKey(name)}
@@ -67,11 +71,7 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 // endHolds writes a request for no instances. That outranks the function's holds, even those
 // still on their way, so that none of them applies to a later function of this name.
 func (c *Catalog) endHolds(r *reading, name string) []clientv3.Op {
-	last := c.lastOrder(r, name)
-	if last == 0 {
-		return nil
-	}
-	id, now, order := newID(), time.Now(), orderWithEtcd(last, c.agreedTime())
+	id, now, order := newID(), time.Now(), orderWithEtcd(c.lastOrder(r, name), c.agreedTime())
 	return []clientv3.Op{put(holdKey(name), order), put(scaleOutKey(id), ScaleOut{
 		ID: id, Function: name, Order: order, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
 		Sequence: plan.Sequence{Replaces: plan.Earlier{Below: order}},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -36,6 +37,14 @@ func (v *View) CheckFormats() error {
 		old = append(old[:shown], fmt.Sprintf("and %d more", len(old)-shown))
 	}
 	return fmt.Errorf("%w (%s); upgrade them, or `forktree node remove` those that have stopped for good", ErrOldMembers, strings.Join(old, ", "))
+}
+
+// tokensFormat is the first that knows named tokens.
+const tokensFormat = 3
+
+// AllTakeTokens reports whether every member accepts a named token.
+func (v *View) AllTakeTokens() bool {
+	return !slices.ContainsFunc(v.Members, func(m Member) bool { return m.Format < tokensFormat && m.counts() })
 }
 
 // neededFormat is the least that a member may have.

@@ -256,3 +256,28 @@ func TestVoterThatCannotWriteLetsTheOthersStart(t *testing.T) {
 	mustBeThere()
 	stuck.await("open")
 }
+
+func TestLoneVoterStartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	if !testenv.Isolated(t) {
+		return
+	}
+	c := newCluster(t, 1, 0)
+	voter := c.voters[0]
+	must(t, os.MkdirAll(voter.config.Dir, 0o700))
+	must(t, syscall.Mount("tmpfs", voter.config.Dir, "tmpfs", 0, "size=64m,mode=700"))
+	defer syscall.Unmount(voter.config.Dir, syscall.MNT_DETACH)
+	mustBeThere := c.start().release()
+	c.killAll()
+	filler := filepath.Join(voter.config.Dir, "filler")
+	if os.WriteFile(filler, make([]byte, 64<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	bug := testenv.KnownBug(t, "J2049")
+	voter.start()
+	if voter.awaitAny("\nopen", "no space left"); !voter.isOpen() {
+		bug.Errorf("the voter waits for room on its disk")
+	}
+	must(t, os.Remove(filler))
+	mustBeThere()
+}

@@ -60,3 +60,18 @@ func TestHoldThatACutOffNodeTookForADeletedFunctionIsNotTheNextOnes(t *testing.T
 		t.Errorf("nothing outranks %d among %v", cutOff, a.View().ScaleOuts)
 	}
 }
+
+func TestFirstHoldThatOnlyACutOffNodeKnowsEndsWithItsFunction(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	a.clock = func() time.Time { return orderedAt }
+	a.publish(t, 1)
+	cutOff := orderWithoutEtcd(0, orderedAt, time.Time{})
+	must(t, a.Delete(ctx, Command{}, "f"))
+	a.publish(t, 1)
+	if !slices.ContainsFunc(slices.Collect(maps.Values(a.View().ScaleOuts)), func(s ScaleOut) bool {
+		return s.Order > cutOff && s.Instances == 0 && s.Replaces.Has(plan.Hold{Order: cutOff})
+	}) {
+		t.Errorf("nothing outranks %d among %v", cutOff, a.View().ScaleOuts)
+	}
+}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +85,20 @@ func TestRevisionReturnsOnlyToAFormerSecretThatIsStillValid(t *testing.T) {
 		if worked := holds.ReplacedBy(holding(present).Holds); len(worked.WithoutUntried().Replaced) != 1 {
 			t.Errorf("%s: once the new value has worked, the revision holds %+v", name, worked)
 		}
+	}
+}
+
+func TestRollbackDuringAnUpgradeKeepsAFormerSecretThatIsStillValid(t *testing.T) {
+	former, present := time.Unix(1, 0), time.Unix(2, 0)
+	serving, next := spec(1), spec(1)
+	serving.Holds = &manifest.HeldSecrets{SetAt: map[string]time.Time{"valid": former, "revoked": present}}
+	next.Holds = &manifest.HeldSecrets{SetAt: map[string]time.Time{"valid": former, "revoked": former}}
+	view := &View{
+		Secrets: map[string]Secret{"valid": {Updated: present}, "revoked": {Updated: present}},
+		Members: []Member{{Name: "new", Format: format}, {Name: "old", Format: oldestFormat}},
+	}
+	if holds := view.holdsOnceItServes(next, Function{Main: 2, Spec: serving}); !slices.Equal(holds.Replaced, []string{"revoked"}) || len(holds.Untried) > 0 {
+		t.Errorf("the revision holds %+v", holds)
 	}
 }
 

@@ -127,6 +127,11 @@ func (v *View) unset(fn manifest.Function) []string {
 	return slices.DeleteFunc(fn.SecretsUsed(), v.hasSecret)
 }
 
+// Missing lists the deleted secrets that a revision's instances read as they go, and that its snapshot does not hold.
+func (v *View) Missing(revision manifest.Function) []string {
+	return slices.DeleteFunc(v.unset(revision), func(name string) bool { return slices.Contains(revision.SecretsInSnapshot(), name) })
+}
+
 func (v *View) hasSecret(name string) bool {
 	_, set := v.Secrets[name]
 	return set

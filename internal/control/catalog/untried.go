@@ -27,12 +27,16 @@ func (v *View) holdsOnceItServes(spec manifest.Function, before Function) *manif
 			holds.Untried = append(holds.Untried, name)
 		}
 	}
+	if v.CheckFormats() != nil { // an older node would start with those, and never return to the former values
+		return holds.WithoutUntried()
+	}
 	return holds
 }
 
 // Unproven lists the secrets whose present values a revision would have to start with if it gained
 // traffic, with no former one to return to, though no revision with its code has started with them yet.
-func (v *View) Unproven(f Function, r Revision) []string {
+// A main revision that runs has nothing to prove for a file that was replaced under it. runs is asked only then.
+func (v *View) Unproven(f Function, r Revision, runs func() bool) []string {
 	holds := r.Spec.Holds
 	if !f.hasShare(r.Number) {
 		holds = v.holdsOnceItServes(r.Spec, f)
@@ -42,9 +46,12 @@ func (v *View) Unproven(f Function, r Revision) []string {
 			return other.Code == r.Code && other.Spec.Holds != nil && other.Spec.Holds.SetAt[name].Equal(v.Secrets[name].Updated)
 		})
 	})
-	if r.Spec.Runtime == manifest.RuntimeProcess && !r.Spec.Cloned() { // whose start is given these files too
-		for _, name := range r.Spec.Secrets {
-			if v.Secrets[name].Updated.After(r.Spec.Start.At) && !slices.Contains(names, name) && r.Number != f.Main {
+	// A replica's start is given these files too, and so is a clone's hook. No clone is tried with a secret's former value.
+	// A Go function's hooks are in its code.
+	hooked := r.Spec.AfterClone != "" && len(v.RotatedSince(r.Spec))+len(v.DeletedSince(r.Spec)) == 0
+	if r.Spec.Runtime != manifest.RuntimeProcess || hooked || !r.Spec.Cloned() {
+		for _, name := range slices.Concat(r.Spec.Secrets, r.Spec.Databases) {
+			if v.Secrets[name].Updated.After(r.Spec.Start.At) && !slices.Contains(names, name) && (r.Number != f.Main || !runs()) {
 				names = append(names, name)
 			}
 		}

@@ -39,6 +39,8 @@ type Limiter struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	catalog *catalog.Catalog
+	// inherited is closed once the connections of the node's earlier process count as in use.
+	inherited chan struct{}
 
 	mu    sync.Mutex // guards hosts and their fields
 	hosts map[string]*host
@@ -52,7 +54,7 @@ type host struct {
 	name    string
 	limit   int
 	usable  int             // permits within limit that the catalog surely has down to this node
-	inUse   int             // above usable only after limit was lowered
+	inUse   int             // above usable only after limit was lowered, or a restart
 	waiting []chan struct{} // first come first served; closed to grant
 	wake    chan struct{}
 
@@ -61,19 +63,11 @@ type host struct {
 	answeredAt time.Time // when etcd last did
 }
 
-// New returns a limiter that works until ctx ends, or Close. It returns the permits of the
-// node's earlier process, whose connections ended with it.
+// New returns a limiter that works until ctx ends, or Close.
 func New(ctx context.Context, c *catalog.Catalog) *Limiter {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &Limiter{ctx: ctx, cancel: cancel, catalog: c, hosts: map[string]*host{}}
-	go func() {
-		names, _ := c.PermitHosts(ctx) // it keeps trying until the node stops
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		for _, name := range names {
-			l.host(name)
-		}
-	}()
+	l := &Limiter{ctx: ctx, cancel: cancel, catalog: c, inherited: make(chan struct{}), hosts: map[string]*host{}}
+	go l.inherit()
 	return l
 }
 
@@ -192,6 +186,7 @@ const unknown = -1
 
 // tend keeps the node's permits for a host in step with its needs, until it has neither.
 func (l *Limiter) tend(h *host) {
+	<-l.inherited
 	for held, refusals := unknown, 0; l.ctx.Err() == nil; {
 		l.mu.Lock()
 		need, limit := h.need(), h.setLimit(h.limit, l.catalog.View())

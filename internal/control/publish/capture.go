@@ -40,7 +40,11 @@ func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout ca
 			}
 			before.Start.Reads = nil
 		} else if err == nil {
-			err = judge(ctx, record, before, time.Since(began), func(ctx context.Context) error {
+			took := time.Since(began)
+			if reads.LacksStandard(before) && record.Outages() != "" {
+				before.Start.Reads = p.readsOfAllReplicas(ctx, fn.Name)
+			}
+			err = judge(ctx, record, before, took, func(ctx context.Context) error {
 				_, warm, err := take(ctx, *fn, artifact, nil)
 				if err == nil {
 					warm.Close()
@@ -128,7 +132,12 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 	} else if saved.List == nil {
 		return captured{snapshot: saved.Snapshot}, nil
 	}
-	return captured{saved.Snapshot, patch, func() { patch.Back = adopt(saved.Back()) }}, nil
+	return captured{saved.Snapshot, patch, func() {
+		// A release does without the patch back if the disk hangs over it.
+		if p.unlessDiskHangs(ctx, func(context.Context) error { saved.Back(); return nil }) == nil {
+			patch.Back = adopt(saved.Back())
+		}
+	}}, nil
 }
 
 // formerOf describes the snapshot that a rollout succeeds. It is zero for a new function.

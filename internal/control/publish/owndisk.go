@@ -28,9 +28,15 @@ func (p *Publisher) syncScratch() {
 
 // unlessDiskHangs waits for work, which may take any time, as long as this node's disk
 // answers. Nothing interrupts a write that hangs, so work is then left to end by itself.
-func (p *Publisher) unlessDiskHangs(ctx context.Context, work func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// Its context outlasts a success, for what it goes on with in the background.
+func (p *Publisher) unlessDiskHangs(ctx context.Context, work func(context.Context) error) (failure error) {
+	ctx, abandon := context.WithCancel(ctx)
+	probing, stopProbing := context.WithCancel(ctx)
+	defer func() {
+		if stopProbing(); failure != nil {
+			abandon()
+		}
+	}()
 	ended, answered := make(chan error, 1), make(chan struct{}, 1)
 	go func() {
 		var err error
@@ -39,7 +45,7 @@ func (p *Publisher) unlessDiskHangs(ctx context.Context, work func(context.Conte
 		err = work(ctx)
 	}()
 	go func() {
-		for poll.Sleep(ctx, p.timing.idle) {
+		for poll.Sleep(probing, p.timing.idle) {
 			p.probeDisk()
 			poll.Nudge(answered)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -34,6 +35,10 @@ type Peers interface {
 	Progress(ctx context.Context, node, function string, id snapshot.ID) (takeover.Progress, error)
 	// Inventory calls the node's Publisher.Inventory.
 	Inventory(ctx context.Context, node string) ([]snapshot.ID, error)
+	// ReplicaReads calls the node's Publisher.ReplicaReads.
+	ReplicaReads(ctx context.Context, node, function string) (map[string]manifest.HostReads, error)
+	// TryHere calls the node's Publisher.TryHere.
+	TryHere(ctx context.Context, node, function string, revision int64) (Trial, error)
 }
 
 // Config connects a publisher to its node.
@@ -43,6 +48,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Depot   *depot.Depot
 	Runtime runtime.Runtime
+	History *reads.History // of this node's replicas
 	Peers   Peers
 	Events  *event.Log
 	Log     *slog.Logger     // default slog.Default
@@ -113,6 +119,7 @@ type Publisher struct {
 	republishing chan struct{}
 	failures     failures
 	attended     sync.Map // of attendedRevision
+	ending       sync.Map // of the Gone channels of trial clones that have their grace
 	// moving admits one hand-over at a time in each lane, so that no copy goes to two successors.
 	moving [handOverLanes]chan struct{}
 	// owners is purge's own; see noteOwners.

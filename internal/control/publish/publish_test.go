@@ -37,7 +37,8 @@ type member struct {
 	addr   string
 	frozen atomic.Bool  // calls to it hang
 	calls  atomic.Int64 // from other members
-	onStep func(label string)
+
+	onStep, onDiskStep func(label string)
 }
 
 // newFleet takes names whose first letter is the site. The first embeds etcd.
@@ -48,8 +49,10 @@ func newFleet(t *testing.T, names ...string) fleet {
 	}
 	f, quiet := fleet{}, slog.New(slog.DiscardHandler)
 	for _, node := range catalogtest.Start(t, members...) {
+		m := &member{addr: node.Self.PeerAddr, onStep: func(string) {}, onDiskStep: func(string) {}}
 		d, err := depot.Open(depot.Config{
 			Node: node.Self.Name, Dir: t.TempDir(), Log: quiet,
+			Hooks:   depot.Hooks{AtStep: func(label string) { m.onDiskStep(label) }},
 			Holders: func(snapshot.ID) []string { return names },
 			Dial: func(ctx context.Context, name string) (net.Conn, error) {
 				return node.Transport.Dial(ctx, name, f[name].addr, transport.Pages)
@@ -58,7 +61,6 @@ func newFleet(t *testing.T, names ...string) fleet {
 		must(t, err)
 		t.Cleanup(func() { d.Close() })
 		node.Transport.Handle(transport.Pages, d.ServeConn)
-		m := &member{addr: node.Self.PeerAddr, onStep: func(string) {}}
 		m.Publisher = New(Config{
 			Name: node.Self.Name, Catalog: node.Catalog, Depot: d, Peers: f, Events: &event.Log{}, Log: quiet,
 			Step: func(label string) { m.onStep(label) },
@@ -93,6 +95,14 @@ func (fleet) Progress(context.Context, string, string, snapshot.ID) (takeover.Pr
 
 func (f fleet) Unfit(ctx context.Context, node string, m snapshot.Manifest) (string, error) {
 	return f[node].unfit(ctx, node, m)
+}
+
+func (f fleet) ReplicaReads(ctx context.Context, node, function string) (map[string]manifest.HostReads, error) {
+	return f[node].ReplicaReads(function), f.reach(ctx, node)
+}
+
+func (f fleet) TryHere(ctx context.Context, node, function string, revision int64) (Trial, error) {
+	return f[node].TryHere(ctx, function, revision), nil
 }
 
 func (f fleet) Inventory(ctx context.Context, node string) ([]snapshot.ID, error) {

@@ -3,6 +3,8 @@ package publish
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +50,49 @@ func (p *Publisher) checkReach(ctx context.Context, old, fresh snapshot.Manifest
 			after.Load(), before.Load(), reason.Load())
 	}
 	return nil
+}
+
+// othersInService lists the other nodes that are, by name.
+func (p *Publisher) othersInService() (nodes []string) {
+	for _, member := range p.config.Catalog.View().Members {
+		if member.Name != p.config.Name && inService(member) {
+			nodes = append(nodes, member.Name)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// ableToRun returns some of the nodes that say that they can run a snapshot, unless none does.
+func (p *Publisher) ableToRun(ctx context.Context, m snapshot.Manifest, nodes []string) (able []string) {
+	for batch := range slices.Chunk(nodes, askedAtOnce) {
+		if able, _ = p.askFit(ctx, m, batch); len(able) > 0 {
+			break
+		}
+	}
+	return able
+}
+
+// askFit asks the nodes at once. A silent one is in neither list.
+func (p *Publisher) askFit(ctx context.Context, m snapshot.Manifest, nodes []string) (able, unable []string) {
+	ctx, cancel := context.WithTimeout(ctx, p.timing.probe)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			why, err := p.unfit(ctx, node, m)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && why == "" {
+				able = append(able, node)
+			} else if err == nil {
+				unable = append(unable, node)
+			}
+		})
+	}
+	asking.Wait()
+	return able, unable
 }
 
 // unfit is Peers.Unfit, also for this node.

@@ -92,6 +92,7 @@ type attempts struct {
 	began time.Time // when this node first saw that cause
 	heard time.Time // when a node with an earlier turn last answered
 	unfit bool      // this node could not run the snapshot then
+	trial time.Time // when this node first saw the revision try new secrets, or zero
 	due   time.Time
 	pause time.Duration
 	err   error // of the last
@@ -116,6 +117,13 @@ func (p *Publisher) attend(ctx context.Context, function string, number int64) {
 			case <-ctx.Done():
 				return
 			}
+		}
+		if !n.revision.Spec.TriesNewSecret() {
+			tried.trial = time.Time{}
+		} else if tried.trial.IsZero() {
+			tried.trial = time.Now()
+		} else if time.Since(tried.trial) > untriedPatience+n.revision.Spec.Start.Took { // the node with the turn may lack etcd
+			p.keepFormerSecrets(ctx, n.revision)
 		}
 		if tried.err != nil {
 			p.keepFormerSecrets(ctx, n.revision)
@@ -164,7 +172,7 @@ func (p *Publisher) hasTurn(ctx context.Context, r catalog.Revision, tried *atte
 		return time.Since(tried.began) > time.Duration(len(order)+turn)*r.Spec.WarmupTimeout
 	}
 	if turn <= 0 {
-		return turn == 0
+		return turn == 0 || p.standsIn(ctx, r, order, tried)
 	}
 	if time.Since(tried.began) > time.Duration(turn)*r.Spec.WarmupTimeout {
 		return true
@@ -175,6 +183,21 @@ func (p *Publisher) hasTurn(ctx context.Context, r catalog.Revision, tried *atte
 		}
 	}
 	return time.Since(tried.heard) > p.timing.unreachable
+}
+
+// standsIn gives a turn to the first node by name that can run the snapshot, if none of those whose turn it is can.
+// Every node that has no turn asks, so each does so seldom.
+func (p *Publisher) standsIn(ctx context.Context, r catalog.Revision, order []string, tried *attempts) bool {
+	self, _ := p.config.Catalog.View().Member(p.config.Name)
+	if tried.unfit || !inService(self) || time.Since(tried.heard) <= p.timing.unreachable {
+		return false
+	}
+	tried.heard = time.Now()
+	if able, unable := p.askFit(ctx, r.Snapshot, order); len(able) > 0 || len(unable) == 0 {
+		return false
+	}
+	earlier := slices.DeleteFunc(p.othersInService(), func(node string) bool { return node > p.config.Name })
+	return len(p.ableToRun(ctx, r.Snapshot, earlier)) == 0
 }
 
 // meet makes one attempt. Being overtaken is no failure.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/reads"
@@ -57,6 +59,39 @@ func (p *Publisher) whileWanted(ctx context.Context, r catalog.Revision) (contex
 		}
 	}()
 	return ctx, func() { cancel(nil) }
+}
+
+// ReplicaReads sums up the starts of a function's replicas here, if their revision has no record.
+func (p *Publisher) ReplicaReads(function string) map[string]manifest.HostReads {
+	return p.config.History.Of(function)
+}
+
+// readsOfAllReplicas is the standard for a revision that has no record: a host that no replica has reached gave none any data.
+// It is nil unless every node answers, since a silent one may have a replica that did.
+func (p *Publisher) readsOfAllReplicas(ctx context.Context, function string) map[string]manifest.HostReads {
+	members := p.config.Catalog.View().Members
+	answers := make([]map[string]manifest.HostReads, len(members))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(askedAtOnce)
+	for i, member := range members {
+		if member.Name == p.config.Name || member.Fenced {
+			continue
+		}
+		asking.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, p.timing.probe)
+			defer cancel()
+			answers[i], err = p.config.Peers.ReplicaReads(ctx, member.Name, function)
+			return err
+		})
+	}
+	if asking.Wait() != nil {
+		return nil
+	}
+	all := p.ReplicaReads(function)
+	for _, answer := range answers {
+		all = reads.Merge(all, answer)
+	}
+	return all
 }
 
 // withheldSlack is how much longer than twice its usual time a start must wait for a host, to show that it needs that.

@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // hanging is a runtime whose starts wait for a host that never answers.
@@ -72,5 +73,24 @@ func TestRenewalEndsOnceItsRevisionIsDeletedOrReplaced(t *testing.T) {
 	starts.await(t, 0)
 	if failures := m.RepublishFailures(); len(failures) > 0 {
 		t.Errorf("that counts as a failure: %v", failures)
+	}
+}
+
+func TestReplicasSetAStandardOnlyIfEveryNodeTellsOfItsOwn(t *testing.T) {
+	f := newFleet(t, "a1", "a2", "b1")
+	fn := manifest.New("shop")
+	fn.Holds = &manifest.HeldSecrets{}
+	for node, outcome := range map[string]reads.Outcome{"a1": reads.Unreached, "b1": reads.Answered} {
+		_, start := reads.WithRecord(t.Context())
+		start.Note("prices:80", outcome)
+		f[node].config.History = &reads.History{}
+		f[node].config.History.Add(fn, start)
+	}
+	if got := f["a1"].readsOfAllReplicas(t.Context(), "shop")["prices:80"]; !got.Answered || len(got.Oddities) != 1 {
+		t.Errorf("the standard is %+v", got)
+	}
+	f["b1"].frozen.Store(true)
+	if got := f["a1"].readsOfAllReplicas(t.Context(), "shop"); got != nil {
+		t.Errorf("without the node whose replica has the data, the standard is %+v", got)
 	}
 }

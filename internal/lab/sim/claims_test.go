@@ -231,23 +231,32 @@ func TestChainOverDistantSitesRecoversFromALostSite(t *testing.T) {
 	}
 }
 
+func TestLoneCalleeRunsThoughItsCallersMinFillsTwoNodes(t *testing.T) {
+	t.Parallel()
+	w := market{sites: "[2]", room: 3, seconds: 25, functions: []stall{
+		{name: "checkout", calls: "pricing", quota: 12, serviceMS: 20, rps: 10},
+		{name: "pricing", quota: 12, serviceMS: 5},
+	}}.world(t)
+	w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 8 * time.Second}, {At: 9 * time.Second, Rate: 10}, {At: 25 * time.Second, Rate: 10}}
+	w.minimums = map[string]int{"checkout": 6}
+	w.mustPlay(t)
+	if lost, ready := w.report().Functions["checkout"].LostPct, readyInFleet(w.functions[0]); lost > 0 || ready < 5 {
+		t.Errorf("%.0f%% of the checkouts are lost, with %d instances", lost, ready)
+	}
+}
+
 func TestCalleeRunsThoughItsCallersMinFillsTheRoom(t *testing.T) {
 	t.Parallel()
-	for _, sites := range []string{"[4]", "[2, 2]"} {
+	for _, sites := range []string{"[4]", "[2, 2]", "[1, 1, 1, 1]"} {
 		for _, replicas := range []bool{false, true} {
 			w := market{sites: sites, room: 3, seconds: 25, replicas: replicas, functions: []stall{
 				{name: "checkout", calls: "pricing", quota: 24, serviceMS: 20, rps: 10},
 				{name: "pricing", calls: "tax", quota: 12, serviceMS: 5},
 				{name: "tax", quota: 12, serviceMS: 5},
 			}}.world(t)
-			w.Scenario.Functions[0].Traffic.RPS = []scenario.Point{{}, {At: 8 * time.Second}, {At: 9 * time.Second, Rate: 10}, {At: 25 * time.Second, Rate: 10}}
-			w.minimums = map[string]int{"checkout": 12}
-			before, after := 0, 0
-			w.atSecond(7, func() { before = readyInFleet(w.functions[0]) })
-			w.atSecond(24, func() { after = readyInFleet(w.functions[0]) })
-			w.mustPlay(t)
-			if lost := w.report().Functions["checkout"].LostPct; before != 12 || lost > 0 || after < 12-2*len(w.sites) {
-				t.Errorf("in %s, as replicas %v: the min went from %d to %d, and %.0f%% are lost", sites, replicas, before, after, lost)
+			fewest := fillWithMin(t, w, 12, 10)
+			if lost := w.report().Functions["checkout"].LostPct; lost > 0 || fewest < 12-2 { // a place for each callee
+				t.Errorf("in %s, as replicas %v: the min fell to %d, and %.0f%% are lost", sites, replicas, fewest, lost)
 			}
 		}
 	}

@@ -18,6 +18,10 @@ type Result struct {
 	Length   time.Duration `json:"length_ns"`
 	Requests int64         `json:"requests"`
 	Good     int64         `json:"good"`
+	Late     int64         `json:"late"`
+	Refused  int64         `json:"refused"`
+	// OtherCores is how many went to other programs or were withheld by a virtual machine's host, on average.
+	OtherCores float64 `json:"other_cores"`
 	// Faults hit something. Missed ones found their target already down.
 	Faults    int `json:"faults"`
 	Missed    int `json:"missed"`
@@ -34,6 +38,7 @@ type Result struct {
 // stands even if a fault found no target or the generator fell behind.
 func Judge(r *report.Report) Result {
 	result := Result{Length: time.Duration(r.DurationS) * time.Second, ScaleOuts: len(r.ScaleOuts), Failures: append([]string{}, r.Violations...)}
+	result.OtherCores = r.Host.CPUSeconds["other"] / float64(max(1, r.DurationS))
 	for _, e := range r.Events {
 		if e.Do == report.Fence {
 			result.Fenced++
@@ -55,6 +60,7 @@ func Judge(r *report.Report) Result {
 	}
 	for name, f := range r.Functions {
 		result.Requests, result.Good = result.Requests+f.Offered, result.Good+f.Good
+		result.Late, result.Refused = result.Late+f.Late, result.Refused+f.Refused
 		if f.WrongInRun > 0 {
 			result.Failures = append(result.Failures, fmt.Sprintf("%d answers of %s were wrong", f.WrongInRun, name))
 		}
@@ -81,8 +87,9 @@ func Judge(r *report.Report) Result {
 
 // Write prints the result for people.
 func (r Result) Write(w io.Writer) {
-	fmt.Fprintf(w, "%v, %d requests (%d good), %d faults (%d more found no target), %d scale requests\n",
-		r.Length, r.Requests, r.Good, r.Faults, r.Missed, r.ScaleOuts)
+	fmt.Fprintf(w, "%v, %d requests (%d good, %d late, %d refused), %d faults (%d more found no target), %d scale requests\n",
+		r.Length, r.Requests, r.Good, r.Late, r.Refused, r.Faults, r.Missed, r.ScaleOuts)
+	fmt.Fprintf(w, "%.1f cores went to other programs, or were withheld by the machine's host\n", r.OtherCores)
 	if r.Fenced > 0 {
 		fmt.Fprintf(w, "the fencing command was run %d times\n", r.Fenced)
 	}

@@ -21,6 +21,8 @@ type Claim struct {
 
 	Callees  map[*Claim]bool // of the functions that it can reach
 	Cornered bool            // no other site has room for it
+	// ServesMinimum says that a function with a min or an open window can reach it, and OwesMinimum that such a one is BelowMin.
+	ServesMinimum, OwesMinimum bool
 
 	// A function that runs nowhere may take the site's last instance of an equal that also runs elsewhere.
 	RunsNowhere, RunsElsewhere bool
@@ -31,13 +33,27 @@ type Claim struct {
 	LastCalls bool
 	// Down says that no site has a ready instance.
 	Down bool
+	// BelowMin says that the sites together have fewer lasting instances than its minimum.
+	BelowMin bool
+	// Quiet says that no request is open or has just come. Demand outlasts them by several starts.
+	Quiet bool
+
+	// MayBorrow says that the lead lets this site take a caller's place for it. Other callees may be taking EarlierLoans places there.
+	MayBorrow    bool
+	EarlierLoans int
+	// OtherSitesRun is the instances that a caller has there.
+	OtherSitesRun int
+	// Lender says that one of its places has gone to the callee of another function, whose last calls may still come. Divide sets it.
+	Lender bool
 
 	Slow bool // to end its instances
 
 	Places []Place // for each node
 
-	total   int
-	borrows lenders
+	total       int
+	borrows     lenders
+	wouldBorrow bool
+	placeless   bool
 }
 
 // A Place is a function's part of one node.
@@ -70,6 +86,14 @@ func (c *Claim) Total() int { return c.total }
 
 // Stranded reports whether the function's calls wait for its first instance, which only this site can give it.
 func (c *Claim) Stranded() bool { return c.Demand > 0 && c.Down && c.Cornered }
+
+// WouldBorrow reports whether it is stranded, and a caller has a place to lend it, or is making way for it.
+func (c *Claim) WouldBorrow() bool {
+	return c.wouldBorrow || c.MayBorrow && c.Stranded() && c.total > 0
+}
+
+// Placeless reports whether it is stranded, and the site has no place for it even as a loan.
+func (c *Claim) Placeless() bool { return c.placeless && c.total == 0 }
 
 // Free is what no function has of a node.
 type Free struct {
@@ -105,7 +129,7 @@ func Divide(free []Free, claims []*Claim) *Site {
 	s := &Site{Free: free, holders: make([][]*Claim, len(free))}
 	claims = slices.SortedStableFunc(slices.Values(claims), func(a, b *Claim) int { return cmp.Compare(b.Priority, a.Priority) })
 	for _, c := range claims {
-		c.total, c.borrows = 0, nobody
+		c.total, c.borrows, c.wouldBorrow, c.placeless = 0, nobody, false, false
 		for node, p := range c.Places {
 			c.total += min(p.Allotted, p.Most)
 			if p.Allotted > 0 {
@@ -116,6 +140,11 @@ func Divide(free []Free, claims []*Claim) *Site {
 	for _, c := range claims {
 		if c.total == 0 && c.Stranded() && c.Awaited && c.LastCalls {
 			s.placeForLastCalls(c)
+		}
+	}
+	for _, c := range claims {
+		if c.Lender && c.total < min(c.Demand, max(1, c.upTo(Hold))) {
+			s.takeBack(c)
 		}
 	}
 	// What can be had soon is divided by itself first, or one function could have all of that and its equal only a promise.
@@ -173,10 +202,23 @@ func (s *Site) meet(claims []*Claim) {
 
 // borrowFromCallers is the last resort of a stranded function.
 func (s *Site) borrowFromCallers(c *Claim) {
-	c.borrows = nobody
-	if !s.couldTake(c.bid(1, Demand)) { // or it only waits for its image or a right
-		c.borrows = callers
+	c.borrows, c.placeless = nobody, false
+	if s.couldTake(c.bid(1, Demand)) { // it only waits for its image or a right
+		return
+	}
+	c.borrows = callers
+	c.wouldBorrow = s.couldTake(c.bid(1, Demand))
+	if c.placeless = !c.wouldBorrow; c.MayBorrow {
 		s.grow(c, Demand)
+	} else {
+		c.borrows = nobody
+	}
+}
+
+// takeBack puts a lender's requests before a call that may never come.
+func (s *Site) takeBack(c *Claim) {
+	if !s.takeFree(c, c.usable) && !s.takeFree(c, anywhere) {
+		s.take(bid{Claim: c, nth: c.total + 1, kind: Demand, takesBack: true}, anywhere)
 	}
 }
 
@@ -304,6 +346,7 @@ func (s *Site) take(b bid, qualifies func(node int) bool) bool {
 	for _, v := range ended {
 		s.add(v.Claim, best, -1)
 		v.Places[best].Lent = v.Places[best].Lent || b.borrows != nobody
+		v.Lender = v.Lender || b.borrows == strangers
 		if !b.speculative() && (b.Priority > v.Priority || b.kind == Minimum) {
 			v.Places[best].Outranked = true
 		}
@@ -359,7 +402,7 @@ func (s *Site) nextVictim(b bid, node int, chosen []victim) (next victim) {
 			}
 		}
 		v.lasting = v.onNode <= other.Places[node].Lasting
-		inSite, onNode := b.leaves(other, node)
+		inSite, onNode := b.leaves(other, node, s.Free)
 		if v.inSite > inSite && v.onNode > onNode && (next.Claim == nil || compareVictims(v, next) < 0) {
 			next = v
 		}

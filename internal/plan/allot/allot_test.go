@@ -272,3 +272,95 @@ func TestSuccessorTakesOnlyALowerPrioritysRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestLastCallLeavesAHigherPrioritysMinimumAnInstance(t *testing.T) {
+	for priority := range 2 {
+		caller, callee, shop := claim(0, 0, 1, 0), claim(0, 1, 0, 0), claim(priority, 1, 0, 1)
+		caller.Callees, caller.Places[0].Lasting = map[*Claim]bool{callee: true}, 0
+		callee.Awaited, callee.LastCalls, callee.Down, callee.Cornered, callee.Demand = true, true, true, true, 1
+		shop.Min, shop.Places[1].Min = 1, 1
+		if Divide(make([]Free, 2), []*Claim{caller, callee, shop}); shop.Places[1].Allotted != priority || shop.Lender != (priority == 0) {
+			t.Errorf("at priority %d, the minimum has %v, and Lender is %v", priority, shop.allotted(), shop.Lender)
+		}
+	}
+}
+
+func TestLendersRequestsTakeThePlaceBackFromAQuietCallee(t *testing.T) {
+	for name, change := range map[string]func(callee, shop *Claim){
+		"":                 func(_, _ *Claim) {},
+		"a call is open":   func(callee, _ *Claim) { callee.Quiet = false },
+		"it has no buyers": func(_, shop *Claim) { shop.Demand = 0 },
+		"it lent nothing":  func(_, shop *Claim) { shop.Lender = false },
+	} {
+		for running := range 2 {
+			caller, callee, shop := claim(0, 0, 1, 0), claim(0, 1, 0, running), claim(0, 1, 0, 0)
+			caller.Callees, caller.Places[0].Lasting = map[*Claim]bool{callee: true}, 0
+			callee.Awaited, callee.LastCalls, callee.Down, callee.Cornered, callee.Demand, callee.Quiet = true, true, running == 0, true, 1, true
+			shop.Min, shop.Demand, shop.Lender = 1, 1, true
+			change(callee, shop)
+			if Divide([]Free{{}, {Room: 1 - running}}, []*Claim{caller, callee, shop}); shop.Places[1].Allotted != btoi(name == "") {
+				t.Errorf("in the case %q, beside %d of the callee's, the lender got %v", name, running, shop.allotted())
+			}
+		}
+	}
+}
+
+func TestSiteAsksForItsLoanUntilTheCallerHasMadeWay(t *testing.T) {
+	for ending := range 2 {
+		caller, callee := claim(0, 2, 2), claim(0, 1, 0)
+		caller.Callees, caller.Min = map[*Claim]bool{callee: true}, 2
+		caller.Places[0].Min, caller.Places[0].Lasting = 2-ending, 2-ending
+		callee.Down, callee.Cornered, callee.MayBorrow, callee.Demand = true, true, true, 1
+		if Divide(make([]Free, 1), []*Claim{caller, callee}); callee.Total() != 1 || !callee.WouldBorrow() {
+			t.Errorf("with %d ending, the callee has %d, and WouldBorrow is %v", ending, callee.Total(), callee.WouldBorrow())
+		}
+	}
+}
+
+func TestCalleeThatRunsElsewhereLeavesAMinimumItsEmptyPlace(t *testing.T) {
+	caller, callee := claim(0, 2, 1), claim(0, 1, 0)
+	caller.Callees, caller.Min, caller.Places[0].Min = map[*Claim]bool{callee: true}, 2, 1
+	callee.Cornered, callee.Demand, caller.BelowMin = true, 1, true
+	if Divide([]Free{{Room: 1}}, []*Claim{caller, callee}); caller.Total() != 2 {
+		t.Errorf("the minimum has %d", caller.Total())
+	}
+}
+
+func TestHigherPriorityLeavesAMinimumsCalleeItsOnlyPlace(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(callee *Claim)
+		keeps  int
+	}{
+		"it is called":            {func(*Claim) {}, 1},
+		"it is idle, on a loan":   {func(c *Claim) { c.Demand, c.OwesMinimum = 0, true }, 1},
+		"it is idle":              {func(c *Claim) { c.Demand = 0 }, 0},
+		"no caller has a minimum": {func(c *Claim) { c.ServesMinimum = false }, 0},
+		"it runs in other sites":  {func(c *Claim) { c.RunsElsewhere = true }, 0},
+	} {
+		callee, sale := claim(0, 1, 1), claim(1, 2, 0)
+		callee.Demand, callee.ServesMinimum = 1, true
+		test.change(callee)
+		if Divide(make([]Free, 1), []*Claim{callee, sale}); callee.Total() != test.keeps {
+			t.Errorf("if %s, it keeps %d", name, callee.Total())
+		}
+	}
+}
+
+func TestMinimumsCalleeMovesForAHigherPriorityThatNamesItsNode(t *testing.T) {
+	callee, sale := claim(0, 1, 1, 0), claim(1, 1, 0, 0)
+	callee.Demand, callee.ServesMinimum = 1, true
+	sale.Held, sale.Places[0].Named = 1, 1
+	Divide([]Free{{}, {Room: 1}}, []*Claim{callee, sale})
+	if !slices.Equal(sale.allotted(), []int{1, 0}) || !slices.Equal(callee.allotted(), []int{0, 1}) {
+		t.Errorf("the higher priority has %v, and the callee %v", sale.allotted(), callee.allotted())
+	}
+}
+
+func TestMinimumsCalleeIsNotEndedForAPlaceThatTheSameRequestNames(t *testing.T) {
+	callee, sale := claim(0, 1, 1, 0), claim(1, 2, 0, 0)
+	callee.Demand, callee.ServesMinimum = 1, true
+	sale.Held, sale.Places[0].Named, sale.Places[1].Named = 2, 1, 1
+	if Divide([]Free{{}, {Room: 1}}, []*Claim{callee, sale}); !slices.Equal(callee.allotted(), []int{1, 0}) {
+		t.Errorf("the callee has %v", callee.allotted())
+	}
+}

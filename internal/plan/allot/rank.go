@@ -62,6 +62,7 @@ type bid struct {
 	nth       int
 	kind      Kind
 	onlyLower bool
+	takesBack bool // a place that it has lent
 }
 
 // bid is of the least kind given, unless the claim has a stronger reason for that instance.
@@ -79,17 +80,27 @@ func (c *Claim) bid(nth int, least Kind) bid {
 //
 // A caller can answer nothing without its callees. So between those two, only their requests count,
 // and the instances that are ready for a minimum, but for one that the callee borrows.
-func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
+func (b bid) leaves(other *Claim, node int, free []Free) (inSite, onNode int) {
 	inSite, onNode = b.leavesStranger(other, node)
 	inSite = max(inSite, btoi(other.Awaited))
+	if other.Priority < b.Priority && b.kind < Minimum && other.standsForMinimum(b.Claim, free) {
+		inSite = max(inSite, 1)
+	}
 	switch {
+	case b.takesBack && other.Awaited && other.Quiet && other != b.Claim:
+		return other.upTo(Hold), 0
+	case b.takesBack:
+		return math.MaxInt, math.MaxInt
 	// A caller's minimum lends, since it can answer nothing otherwise. Any other lends only for the length of a grace.
 	case b.borrows == callers && b.nth == 1 && other.Callees[b.Claim]:
-		return 1, 0
+		return btoi(other.Awaited || other.OtherSitesRun <= b.EarlierLoans), 0
 	case b.borrows == strangers && b.nth == 1 && !other.Callees[b.Claim] && other != b.Claim:
-		return max(other.Demand, btoi(other.Awaited)), 0
+		return max(other.Demand, btoi(other.Awaited || other.Min > 0 && other.Priority > b.Priority)), 0
 	// A caller's room would be free too late, and a call that may never come is no reason to end a higher priority.
 	case b.Awaited && b.kind == Minimum && b.nth > b.Min && (other.Callees[b.Claim] || other.Priority > b.Priority && b.Demand == 0):
+		return math.MaxInt, math.MaxInt
+	// The place of an instance that is ending or starting is the minimum's too, once the callee runs somewhere.
+	case b.relieves(other) && other.BelowMin && !b.Down:
 		return math.MaxInt, math.MaxInt
 	case b.relieves(other):
 		return min(inSite, max(1, min(other.Demand, b.nth))), other.Places[node].Min
@@ -100,6 +111,23 @@ func (b bid) leaves(other *Claim, node int) (inSite, onNode int) {
 		inSite = max(inSite, min(other.Demand, b.nth))
 	}
 	return inSite, onNode
+}
+
+// standsForMinimum says that the function's only place is a caller's minimum's. Without it, it would borrow another, or could not give that back.
+func (c *Claim) standsForMinimum(bidder *Claim, free []Free) bool {
+	if c.RunsElsewhere || !c.OwesMinimum && (!c.ServesMinimum || c.Demand == 0) {
+		return false
+	}
+	for node := range free {
+		p, left := &bidder.Places[node], free[node]
+		if named := p.Named - p.Allotted; named > 0 {
+			left.Room, left.Bytes = left.Room-named, left.Bytes+p.bytes(p.Allotted)-p.bytes(p.Named)
+		}
+		if left.Fits(&c.Places[node]) > 0 { // it can move there
+			return false
+		}
+	}
+	return true
 }
 
 // speculative says that the bid is only for a call that may never come.

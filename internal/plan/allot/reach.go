@@ -43,7 +43,7 @@ func (s *Site) reachOn(b bid, node, goal int, taken map[*Claim]int) int {
 	place, free := &b.Places[node], s.Free[node]
 	for _, other := range s.holders[node] {
 		p := &other.Places[node]
-		inSite, onNode := b.leaves(other, node)
+		inSite, onNode := b.leaves(other, node, s.Free)
 		for left := p.Allotted; left > onNode && other.total-taken[other] > inSite && place.Allotted+free.Fits(place) < goal; left-- {
 			free.Room, free.Bytes = free.Room+1, free.Bytes+p.bytes(left)-p.bytes(left-1)
 			taken[other]++

@@ -32,8 +32,9 @@ type function struct {
 
 	rightsSufficedAt time.Duration // see planOverflow
 
-	visits plan.Visits
-	levels map[string]demand.Level // by site; see measureLoads
+	visits  plan.Visits
+	backlog demand.Backlog
+	levels  map[string]demand.Level // by site; see measureLoads
 
 	retriedAt time.Duration // see planRetry
 
@@ -140,7 +141,7 @@ func (c *census) noteServable() {
 }
 
 // decide adds the function's plan to those of each site.
-func (c *census) decide(plans [][]plan.SitePlan) {
+func (c *census) decide(plans [][]plan.SitePlan, loans map[string]loan) {
 	hold := c.Hold(c.fn.Name)
 	if !c.Doubtful {
 		c.outlook.HoldOrder = hold.Order // which lets a request end on these counts
@@ -153,7 +154,11 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 		served += s.Busy
 		c.outlook.Bare += btoi(c.fn.EverySite && s.Copy == plan.None && s.Hosts)
 	}
-	c.outlook.Busy = max(int(served), btoi(served > 0))
+	if c.outlook.Running() >= c.outlook.FleetHeld {
+		// No more can start, so a burst needs the margin. And callers that wait never offer more than their callee carries.
+		served /= tuning.Utilization
+	}
+	c.outlook.Busy = max(c.backlog.Busy(c.Now, served, c.outlook.Running(), c.outlook.Service), btoi(served > 0))
 	c.outlook.FleetWanted = max(c.fn.Floor(hold), c.fn.Staged, int(math.Ceil(demand.Staff(busy))))
 	for _, s := range c.counted {
 		s.plan = plan.SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
@@ -168,6 +173,7 @@ func (c *census) decide(plans [][]plan.SitePlan) {
 	c.planReserve()
 	c.planOverflow()
 	c.planClaims()
+	c.planLoan(loans)
 	c.planSpill()
 	c.planImports(hold)
 	c.planStandbyImports()

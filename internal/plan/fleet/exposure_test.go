@@ -66,6 +66,14 @@ func TestASlowMomentMovesNoRightsOfAChain(t *testing.T) {
 	}
 }
 
+func TestSlowNodesGiveUpRightsThoughTheyHaveLastingStreams(t *testing.T) {
+	greedy, sluggish := selling(10, 12), selling(5, 12)
+	greedy.Want, sluggish.Sluggish, sluggish.Tied = 24, 2, true
+	if gift := planSites(nil, greedy, sluggish)[1].Give; len(gift) == 0 {
+		t.Error("they keep them, though another site could spend them better")
+	}
+}
+
 func TestHoldersShouldSufficeWithoutAnyOneSite(t *testing.T) {
 	for _, c := range []struct {
 		covered [2]int

@@ -16,13 +16,14 @@ import (
 type Planner struct {
 	policy plan.Policy
 	states map[string]*function
+	loans  map[string]loan // the open ones, by callee
 
 	steppedAt time.Duration
 }
 
 // New returns a planner that remembers nothing.
 func New(policy plan.Policy) *Planner {
-	return &Planner{policy: policy, states: map[string]*function{}}
+	return &Planner{policy: policy, states: map[string]*function{}, loans: map[string]loan{}}
 }
 
 // A Site is the latest that is known of one site.
@@ -53,14 +54,17 @@ func (p *Planner) Step(in Input) [][]plan.SitePlan {
 	for _, fn := range in.Functions {
 		c := p.census(in, fn)
 		c.called, c.chained = called[fn.Name], len(fn.Calls) > 0 || called[fn.Name]
-		c.decide(plans)
+		c.decide(plans, p.loans)
 	}
 	p.steppedAt = in.Now
 	return plans
 }
 
 // Forget drops a function's plans.
-func (p *Planner) Forget(function string) { delete(p.states, function) }
+func (p *Planner) Forget(function string) {
+	delete(p.states, function)
+	delete(p.loans, function)
+}
 
 // A Map holds the distances between sites.
 type Map struct {

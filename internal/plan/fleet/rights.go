@@ -103,6 +103,8 @@ func (c *census) account(s *counted) quota.Account {
 	a := quota.Account{Name: s.name, Held: s.Rights, Used: s.Live, Useful: s.Useful, Room: s.Room}
 	a.First = s.Pins.Running + s.plan.Unpinned // a minimum comes before named nodes that cannot start yet
 	a.Needed = min(s.Room, max(s.plan.Outlook.Floor, s.staged))
+	// A full site may have to lend a callee a place, when the only one that had room is lost with its rights.
+	a.Kept = min(s.Rights, 1) * btoi(c.called && s.Room == 0)
 	if s.Successors > 0 {
 		a.Needed = max(a.Needed, s.Ready+s.Elsewhere+s.Successors)
 	}
@@ -118,7 +120,7 @@ func (c *census) account(s *counted) quota.Account {
 // not been enough. Those of sluggish nodes go to any site that could spend them
 // better. Those that serve other sites' spill go to a site that could then serve
 // its own buyers: left alone, the spill would keep itself going. A hold that
-// names nodes comes before all that.
+// names nodes comes before all that. Only that and sluggish nodes are worth waiting for streams to end.
 func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 	held := make(map[string]int, len(c.counted))
 	for _, s := range c.counted {
@@ -133,6 +135,7 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 	}
 	apply(moves)
 	spendable := func(s *counted, rights int) int { return min(rights, max(s.Spendable, s.Pins.Startable)) }
+	sparesStreams := false
 	round := func(need, keep func(*counted) int) []quota.Move {
 		var donors, takers []quota.Move
 		for _, s := range c.counted {
@@ -140,7 +143,7 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 			least := max(keep(s), s.plan.Outlook.Floor, s.staged, s.Rights-int(math.Ceil(tuning.RecallShare*float64(s.Rights))))
 			if short := min(need(s), cmp.Or(s.plan.Most, math.MaxInt)) - has; short > 0 && has >= s.Rights {
 				takers = append(takers, quota.Move{To: s.name, Count: short})
-			} else if has > least {
+			} else if has > least && !(s.Tied && sparesStreams) {
 				donors = append(donors, quota.Move{From: s.name, Count: has - least})
 			}
 		}
@@ -155,6 +158,7 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		func(s *counted) int { return spendable(s, s.Want) },
 		func(s *counted) int { return s.Rights - s.Sluggish*btoi(!c.chained) },
 	)
+	sparesStreams = true
 	recalled = append(recalled, round(
 		func(s *counted) int { return spendable(s, int(own(s)*(1-tuning.OwnMargin))) },
 		func(s *counted) int { return int(math.Ceil(own(s)*(1+tuning.OwnMargin))) + 1 },

@@ -90,6 +90,9 @@ func (p *Pool) Describe() plan.Local {
 	fill := 0.0
 	for _, in := range p.all {
 		fill += in.Streams.Fill() // the clients of a retired one will come back
+		if in.Streams.Lasting(p.host.Now()) {
+			local.Tied = true
+		}
 		if in.Ready && p.canary != nil && in.Snapshot == p.canary.Snapshot {
 			local.Canaries++
 		}

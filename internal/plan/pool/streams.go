@@ -12,6 +12,8 @@ const (
 	threadedStreams = 256
 	// threadMargin allows for streams that the instance is done with, and whose end has yet to be read.
 	threadMargin = 8
+	// lastingStream tells a stream that may well go on for all of its grace from a download.
+	lastingStream = 2 * time.Second
 )
 
 // Streams counts one instance's streams, and decides how many of them hold lanes. With the zero value, all do.
@@ -24,6 +26,10 @@ type Streams struct {
 	lasted   int  // streams that have been open since the probe began
 	threads  int  // at the last probe
 	unprobed bool // one has opened since then
+
+	// At least so many have been open since markedAt, and since the mark before it.
+	sinceMark, sinceEarlierMark int
+	markedAt                    time.Duration
 }
 
 // StatedStreams is for an instance that is known to have so many places beside its lanes.
@@ -34,6 +40,14 @@ func ProbedStreams(places int) Streams { return Streams{places: places} }
 
 // Open is how many streams there are.
 func (s *Streams) Open() int { return s.open }
+
+// Lasting reports whether one is sure to have been open for seconds. It learns that by being asked again and again.
+func (s *Streams) Lasting(now time.Duration) bool {
+	if now >= s.markedAt+lastingStream {
+		s.sinceEarlierMark, s.sinceMark, s.markedAt = s.sinceMark, s.open, now
+	}
+	return s.sinceEarlierMark > 0
+}
 
 // Held is how many of them hold lanes.
 func (s *Streams) Held() int { return s.open - s.beside }
@@ -64,6 +78,7 @@ func (s *Streams) Opened() {
 // Closed ends a stream. What a probe has shown may have been owed to this one's end, and so must be shown anew.
 func (s *Streams) Closed() {
 	s.open, s.lasted, s.beside = s.open-1, s.lasted-1, max(s.beside-1, 0)
+	s.sinceMark, s.sinceEarlierMark = s.sinceMark-1, s.sinceEarlierMark-1
 	s.settle()
 }
 

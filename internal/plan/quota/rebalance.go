@@ -17,6 +17,7 @@ type Account struct {
 	Reserve int // of Needed, for idle instances, which come after every account's demand
 	Useful  int // room on nodes that have the image, or soon will
 	Room    int
+	Kept    int // of Held, though it has no room, until another account needs them
 	Most    int // that it may have, even of those in use; 0 for no limit
 	Share   int // of a site: see SiteShare. Spare rights go beyond it only if no other has room for them
 }
@@ -109,6 +110,7 @@ func goalsFor(total int, accounts []Account) []int {
 		func(a Account) (int, float64) { return a.First, float64(a.First) },
 		func(a Account) (int, float64) { return a.Needed - a.Reserve, float64(a.Needed - a.Reserve) },
 		func(a Account) (int, float64) { return a.Needed, float64(a.Needed) },
+		func(a Account) (int, float64) { return a.Kept, 1 },
 		func(a Account) (int, float64) { return a.spendable(), float64(a.spendable()) },
 		func(a Account) (int, float64) { return min(a.Share, a.Room), float64(a.Room) },
 		func(a Account) (int, float64) { return total * min(a.Room, 1), float64(a.Room) },

@@ -27,6 +27,7 @@ type claimState struct {
 
 	slowUntil    time.Duration // see endsSlowly
 	crampedUntil time.Duration // a node's refusal may be for want of memory
+	lent         bool          // see allot.Claim.Lender
 
 	endTime time.Duration     // that its instances have lately taken to make way
 	ending  map[string]ending // by node
@@ -110,8 +111,10 @@ func (p *step) allot(surveys []*survey, free []allot.Free) {
 			awaited[n.index] = awaited[n.index] || s.claim.Places[n.index].Allotted > n.Live
 		}
 	}
+	lastCalls := slices.ContainsFunc(surveys, func(s *survey) bool { return s.claim.LastCalls })
 	for _, s := range surveys {
 		s.takeAllotment(site, free, awaited)
+		s.claims.lent = lastCalls && s.claim.Lender
 		p.roomReturns = p.roomReturns || s.claim.LastCalls && s.claim.Total() > 0
 		s.timeEndings()
 		s.explainAllotment(surveys)
@@ -149,6 +152,8 @@ func (s *survey) makeClaim(r rivals) {
 		// The lead gives a function that runs nowhere a floor in a single site, so that no two sites take a last instance for it.
 		RunsNowhere: o.NoneReady && o.Floor > 0, RunsElsewhere: o.Lasting > 1,
 		Slow: s.Now < s.claims.slowUntil, Cornered: s.plan.Cornered, Down: o.NoneReady,
+		MayBorrow: s.plan.MayBorrow, EarlierLoans: s.plan.EarlierLoans, OtherSitesRun: s.plan.OtherSitesRun, Lender: s.claims.lent,
+		Quiet: s.open+s.claimed == 0 && !s.entry.Add(s.imported).Active(), BelowMin: s.shortOfMin() > 0,
 	}
 	c, minimum := &s.claim, s.divideMinimum()
 	for i, n := range s.members {
@@ -193,6 +198,11 @@ func (s *survey) makeClaim(r rivals) {
 		c.Want = c.Need
 	}
 	c.Reserve = max(0, min(s.want, rights)-c.Want) * btoi(s.reserve > 0)
+}
+
+// shortOfMin is the lasting instances that the whole fleet lacks for the minimum.
+func (s *survey) shortOfMin() int {
+	return min(max(s.fn.Min, s.fn.Due), s.fn.Quota) - s.plan.Outlook.Lasting
 }
 
 // divideMinimum returns, for each member, the ready instances that make up the site's part of the minimum.
@@ -255,7 +265,7 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 	o, prospect := s.plan.Outlook, &s.claim
 	// The lead gives a site no more of a floor than it has room for, so that room must show first.
 	prospect.RunsNowhere = o.NoneReady
-	if short := min(max(s.fn.Min, s.fn.Due), s.fn.Quota) - o.Lasting; short > 0 {
+	if short := s.shortOfMin(); short > 0 {
 		prospect.Min = max(prospect.Min, s.total((*surveyed).lasting)+short)
 	}
 	forImages, _ := s.withSpare(float64(s.prepare))

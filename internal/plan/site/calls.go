@@ -79,6 +79,8 @@ func linkCallees(surveys []*survey) {
 			for _, name := range queue[0].fn.Calls {
 				if callee := byName[name]; callee != nil && callee != s && !s.claim.Callees[&callee.claim] {
 					s.claim.Callees[&callee.claim], queue = true, append(queue, callee)
+					callee.claim.ServesMinimum = callee.claim.ServesMinimum || max(s.fn.Min, s.fn.Due) > 0
+					callee.claim.OwesMinimum = callee.claim.OwesMinimum || s.claim.BelowMin
 				}
 			}
 		}

@@ -282,7 +282,8 @@ func (n *surveyed) lone() bool { return n.replacing() && n.Ready == 1 }
 func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
 		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Awaited: s.awaited, Own: s.own, Claimed: s.claimed,
-		Want: s.want, Reserve: s.reserved(), Vacant: s.vacant, Lookahead: s.lookahead,
+		Want: s.want, Reserve: s.reserved(), Vacant: s.vacant, WouldBorrow: s.claim.WouldBorrow(), Lookahead: s.lookahead,
+		Placeless: s.claim.Placeless(),
 		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
@@ -311,6 +312,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Unwanted += max(0, n.Live-max(n.target, n.Ready))
+		sum.Retired, sum.Tied = sum.Retired+n.Streaming+n.Stopping, sum.Tied || n.Tied
 		sum.Outgoing += min(ready, n.Outgoing)
 		sum.Replacing, sum.Lone = sum.Replacing+btoi(n.replacing()), sum.Lone+btoi(n.lone())
 		sum.Checking = sum.Checking || n.Checking || n.Stalled

@@ -123,6 +123,10 @@ const (
 	InflowPatience = 300 * time.Millisecond
 	// FairCores is how near a function may grow to an even share of full cores with its busiest equal. At 1 they would outbid each other.
 	FairCores = 0.85
+	// LoanPatience is how long a callee waits for its caller's instance to end, before another site may lend it a place.
+	LoanPatience = 5 * time.Second
+	// TokenLoad is the busy instances for which a site is asked to start one, for calls that another has no place for.
+	TokenLoad = 0.1
 	// SlowEnd is how long an instance must take to end for a ramp to be mostly over by then.
 	SlowEnd, SlowEndRemembered = 2 * time.Second, 10 * time.Minute
 	// KeptSlots is the share of a node's link slots that a function leaves to active ones of a higher priority.

@@ -45,6 +45,9 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	}
 	b.overdue = guardCalls(spec, &b.tap)
 	if err := in.start(ctx, t, b); err != nil {
+		if in.calls.LackedPermit() {
+			err = fmt.Errorf("%w; %w", err, runtime.ErrNoPermit)
+		}
 		return nil, cmp.Or(img.Err(), err)
 	}
 	go in.watch(img, newBudget(spec, t.platform))

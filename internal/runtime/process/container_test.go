@@ -158,8 +158,7 @@ func TestImageIsStoppedWithItsOwnSignal(t *testing.T) {
 func TestCloneOfAnImageHasItsParentsState(t *testing.T) {
 	t.Parallel()
 	s := warmImage(t, v1.Config{User: "1234"}, `import state; assert state.changes() == "", state.changes()`)
-	// An image's User gets this saved group in a clone. Any other counts as a change.
-	s.checkState(t, `if os.getresgid()[2] == 2146435072: os.setresgid(-1, -1, os.getgid())`)
+	s.checkState(t, "pass")
 }
 
 func TestFilesOfAnImageAreServedNoLongerThanItLasts(t *testing.T) {

@@ -145,8 +145,35 @@ func TestSIGTERMWithinAFinalizerEndsAPythonServerInAnImage(t *testing.T) {
 
 func TestSIGTERMWithinAFinalizerEndsAPythonServerWithItsOwnHook(t *testing.T) {
 	t.Parallel()
+	for name, setUp := range map[string]string{
+		"that replaces ours": "sys.unraisablehook = print",
+		"that calls ours":    "sys.unraisablehook = lambda ignored, before=sys.unraisablehook: before(ignored)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if why := stopInFinalizer(t, setUp, "/usr/bin/python3", "server.py"); why != "" {
+				t.Error(why)
+			}
+		})
+	}
+}
+
+func TestPythonServerSeesItsOwnHandlerOfSIGTERM(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, `import signal
+before = signal.signal(signal.SIGTERM, signal.SIG_DFL)
+assert signal.signal(signal.SIGTERM, print) is signal.SIG_DFL and signal.getsignal(signal.SIGTERM) is print
+assert signal.signal(signal.SIGTERM, before) is print`)
+	expect(t, s.replica(s.whole()), `answer = signal.getsignal(signal.SIGTERM) is before`, "True")
+}
+
+// The script makes a Python in /tmp from the machine's, less the line that the agent has added.
+func TestSIGTERMWithinAFinalizerEndsAPythonFromElsewhere(t *testing.T) {
+	t.Parallel()
 	bug := testenv.KnownBug(t, "K71")
-	if why := stopInFinalizer(t, "sys.unraisablehook = print", "/usr/bin/python3", "server.py"); why != "" {
+	const script = `mkdir /tmp/lib && cp -rs /usr/lib/python3.* /tmp/lib && sed -i '/^exec(/d' /tmp/lib/python3.*/signal.py &&
+PYTHONHOME=/tmp exec /usr/bin/python3 server.py`
+	if why := stopInFinalizer(t, "", "sh", "-c", script); why != "" {
 		bug.Errorf("%s", why)
 	}
 }

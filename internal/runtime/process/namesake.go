@@ -10,7 +10,7 @@ import (
 
 // The kernel lets a machine's account at the files and memory of every process with its number,
 // unless a user namespace lies between them. A replica has one. CRIU cannot restore a clone in one.
-// Account.SavedGID protects a clone itself, but neither its parent nor a program that it runs.
+// The warden's badge protects a clone, but not a process of its that gives up its capabilities.
 
 // exposedUser returns the image's User if clones of the function would have secrets as that user, and otherwise 0.
 func (w *warmup) exposedUser() uint32 {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
@@ -86,7 +87,6 @@ func TestMachinesOtherUsersReadNoSecretOfAnImage(t *testing.T) {
 
 func TestMachinesUserWithTheImagesNumberReadsNoClonesMemory(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J1600")
 	s, bundle := imageWithSecret(t, "65534:65534")
 	s.fn.Secrets = nil
 	contents, closer, err := s.Warm(t.Context(), s.fn, bundle, nil)
@@ -108,19 +108,60 @@ answer = subprocess.Popen([sys.executable, "-uc", "import signal; print(1); sign
 		children = append(children, more...)
 	}
 	for child := range strings.FieldsSeq(string(children)) {
-		checkClosedToNobody(bug.Errorf, child)
+		checkClosedToNobody(t.Errorf, child)
 	}
 }
 
 func TestChildOfAnImagesCloneOpensItsParentsDescriptor(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J1723")
 	s := warmImage(t, v1.Config{User: "1234"}, "import subprocess, sys, tempfile")
 	got := ask(t, s.clone(s.whole()), python(`file = tempfile.TemporaryFile()
 answer = subprocess.run([sys.executable, "-c", f"open('/proc/{os.getpid()}/fd/{file.fileno()}')"], capture_output=True, text=True).stderr`))
-	if strings.Contains(got, "PermissionError") {
-		bug.Errorf("%s", got)
-	} else if got != "" {
+	if got != "" {
 		t.Error(got)
 	}
+}
+
+func TestImagesCloneFindsItsChildWithAccess(t *testing.T) {
+	t.Parallel()
+	s := warmImage(t, v1.Config{User: "1234:1234"}, `import subprocess, sys
+def finds():
+    with subprocess.Popen([sys.executable, "-c", "open(0).read()"], stdin=subprocess.PIPE) as job: return os.access(f"/proc/{job.pid}", os.F_OK)
+parents = finds()`)
+	expect(t, s.clone(s.whole()), `answer = parents, finds()`, "(True, True)")
+}
+
+func TestNodeThatLacksTheCapabilityClonesAnImageWithAUser(t *testing.T) {
+	t.Parallel()
+	_, err := exec.LookPath("setpriv")
+	testenv.Need(t, err == nil && os.Geteuid() == 0, "setpriv, and root")
+	for _, test := range []string{"TestImagesCloneFindsItsChildWithAccess", "TestMachinesUserWithTheImagesNumberReadsNoClonesMemory", "TestCapabilityOfAnImagesParentAndClonesPermitsNothing"} {
+		said, err := exec.Command("setpriv", "--bounding-set=-sys_pacct", os.Args[0], "-test.v", "-test.run=^"+test+"$").CombinedOutput()
+		if err == nil && strings.Contains(string(said), "--- SKIP: "+test) {
+			t.Skipf("%s", said)
+		} else if err != nil || !strings.Contains(string(said), "--- PASS: "+test) {
+			t.Errorf("%v: %s", err, said)
+		}
+	}
+}
+
+func TestCapabilityOfAnImagesParentAndClonesPermitsNothing(t *testing.T) {
+	t.Parallel()
+	const rights = `import ctypes
+status, libc = dict(line.split(":\t") for line in open("/proc/thread-self/status")), ctypes.CDLL(None, use_errno=True)
+errors = [call(*args) and ctypes.get_errno() for call, *args in ((libc.acct, b"/missing"), (libc.chroot, b"/missing"), (libc.setns, -1, 0))]
+rights = {int(status["Cap" + kind], 16) for kind in ("Inh", "Prm", "Eff", "Amb")}, errors
+`
+	badge := unix.CAP_SYS_PACCT
+	if held, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, unix.CAP_SYS_PACCT, 0, 0, 0); held == 0 {
+		badge = unix.CAP_SYS_CHROOT
+	}
+	onlyOneAndItsCallsRefused := fmt.Sprintf("({%d}, [1, 1, 1])", 1<<badge) // without the filter, the errors would be ENOENT and EBADF
+	s := warmImage(t, v1.Config{User: "1234", Env: []string{"RIGHTS=" + rights}}, rights)
+	in := s.clone(s.whole())
+	expect(t, in, `answer = rights`, onlyOneAndItsCallsRefused) // the parent's
+	expect(t, in, rights+`answer = rights`, onlyOneAndItsCallsRefused)
+	expect(t, in, `import subprocess, sys
+answer = subprocess.check_output([sys.executable, "-c", os.environ["RIGHTS"] + "print(rights, end='')"], text=True)`, onlyOneAndItsCallsRefused)
+	expect(t, s.replica(s.whole()), rights+`answer = rights`, "({0}, [1, 1, 1])")
 }

@@ -158,10 +158,32 @@ func TestErrorUnderTLSFailsTheStartOfAServerThatIgnoresItsStatus(t *testing.T) {
 }
 
 func TestReplicasWithNoRecordMayDoWithoutAHostThatTheyNeverReached(t *testing.T) {
-	bug := testenv.KnownBug(t, "J1547")
-	if said := script(nil).play(1).WorseThan(manifest.New("shop")); strings.Contains(said, "could not be reached") {
-		bug.Errorf("%s", said)
-	} else if said != "" {
-		t.Error(said)
+	refused := func() *Record {
+		_, r := WithRecord(t.Context())
+		r.Follow("host:1").End()
+		return r
+	}
+	got, connecting := script{">GET / HTTP/1.1\r\n\r\n", answer(200)}, script(nil)
+	for name, c := range map[string]struct {
+		starts   []*Record
+		replaced []string
+		may      bool
+	}{
+		"all were refused":         {starts: []*Record{refused(), refused()}, may: true},
+		"none has started":         {},
+		"one was answered":         {starts: []*Record{refused(), got.play(99), refused()}},
+		"one was still connecting": {starts: []*Record{connecting.play(99), refused()}},
+		"they had a newer secret":  {starts: []*Record{refused()}, replaced: []string{"url"}},
+	} {
+		var history History
+		fn := manifest.New("shop")
+		fn.Holds = &manifest.HeldSecrets{Replaced: c.replaced}
+		for _, start := range c.starts {
+			history.Add(fn, start)
+		}
+		fn.Start.Reads = history.Of("shop")
+		if said := refused().WorseThan(fn); (said == "") != c.may {
+			t.Errorf("%s: the verdict is %q", name, said)
+		}
 	}
 }

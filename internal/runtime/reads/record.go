@@ -72,7 +72,8 @@ func (r *Record) Seal() {
 	}
 }
 
-func (r *Record) seal() {
+// seal returns the conversations that were still open.
+func (r *Record) seal() []*Conversation {
 	r.mu.Lock()
 	open := slices.Collect(maps.Keys(r.open))
 	r.open = nil
@@ -83,6 +84,7 @@ func (r *Record) seal() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.sealed = true
+	return open
 }
 
 // Note records how a call to a host or database has ended.

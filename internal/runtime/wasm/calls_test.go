@@ -1,7 +1,9 @@
 package wasm_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -9,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +31,7 @@ type callerRig struct {
 	module  []byte
 	server  *database.Server
 	host    *httptest.Server
+	moved   atomic.Pointer[string] // the database's address, if it is no longer the server's
 }
 
 func startCallerRig(t *testing.T) *callerRig {
@@ -43,7 +47,7 @@ func startCallerRig(t *testing.T) *callerRig {
 		CREATE TABLE done (id int, worker text); CREATE TABLE prices (show text, price int, version bigserial)`)
 	check()
 	t.Cleanup(func() { r.server.Stop() })
-	pools := pgpool.New("node", func(string) ([]byte, error) { return []byte(r.server.Address), nil })
+	pools := pgpool.New("node", func(string) ([]byte, error) { return []byte(*cmp.Or(r.moved.Load(), &r.server.Address)), nil })
 	t.Cleanup(pools.Close)
 	r.runtime, err = wasm.New(wasm.Config{Log: slog.New(slog.DiscardHandler), Services: wasm.Services{Databases: pools}})
 	check()
@@ -229,4 +233,64 @@ func TestCallsToHostsAndDatabases(t *testing.T) {
 			end(instance)
 		}
 	})
+}
+
+// A rollback's trial blames a secret for any other failure.
+func TestStartSaysIfAnotherReleaseHeldItsDatabaseConnections(t *testing.T) {
+	t.Parallel()
+	r := startCallerRig(t)
+	deploy := func(statement string, timeout time.Duration) func() (runtime.Instance, error) {
+		fn := r.function("HOOK", statement)
+		fn.DatabaseConnections, fn.Timeout = 1, timeout
+		clone, err := r.deploy(t, fn)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return clone
+	}
+	hog, reader := deploy("SELECT pg_advisory_lock(1)", patience), deploy("SELECT count(*) FROM jobs", 20*time.Second)
+	r.exec(t, "ALTER TABLE jobs RENAME TO gone")
+	if _, err := reader(); err == nil || errors.Is(err, runtime.ErrNoPermit) {
+		t.Errorf("with a connection and no table, the start ended in %v", err)
+	}
+	r.exec(t, "ALTER TABLE gone RENAME TO jobs")
+	if _, err := hog(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := reader(); !errors.Is(err, runtime.ErrNoPermit) {
+		t.Errorf("with no connection, the start ended in %v", err)
+	}
+}
+
+// startOnASilentDatabase returns why a clone failed. Its hook waits for half of the timeout, and the node's first connections for 10 s.
+func startOnASilentDatabase(t *testing.T, timeout time.Duration) error {
+	r := startCallerRig(t)
+	fn := r.function("HOOK", "SELECT 1")
+	fn.Timeout = timeout
+	clone, err := r.deploy(t, fn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	silent := httptest.NewUnstartedServer(nil)
+	defer silent.Close()
+	r.moved.Store(new("postgres://lab@" + silent.Listener.Addr().String() + "/postgres"))
+	if _, err = clone(); err == nil {
+		t.Fatal("the clone has started")
+	}
+	return err
+}
+
+func TestStartBlamesNoLimitForADatabaseThatNeverAnswers(t *testing.T) {
+	t.Parallel()
+	if err := startOnASilentDatabase(t, 36*time.Second); errors.Is(err, runtime.ErrNoPermit) {
+		t.Errorf("the start ended in %v", err)
+	}
+}
+
+func TestStartBlamesNoLimitWhileTheNodesFirstConnectionsHang(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J2420")
+	if err := startOnASilentDatabase(t, 14*time.Second); errors.Is(err, runtime.ErrNoPermit) {
+		bug.Errorf("the start ended in %v", err)
+	}
 }

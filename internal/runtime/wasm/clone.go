@@ -76,10 +76,13 @@ func (r *wasmRuntime) launch(ctx context.Context, spec runtime.CloneSpec, releas
 	if !stop() {
 		err = context.Cause(ctx)
 	}
-	if err != nil {
-		return nil, in.postMortem(err)
+	if err == nil {
+		return in, nil
 	}
-	return in, nil
+	if err = in.postMortem(err); in.access.Load().lackedConnection() {
+		err = fmt.Errorf("%w; %w", err, runtime.ErrNoPermit)
+	}
+	return nil, err
 }
 
 // leastStartTime is what a birth may take even if requests get less, since it

@@ -43,6 +43,11 @@ func (a *access) end() {
 	}
 }
 
+// lackedConnection is about databases. The access may be nil.
+func (a *access) lackedConnection() bool {
+	return a != nil && a.database != nil && a.database.LackedConnection()
+}
+
 // checkNothingIsHeld is for the moment of a snapshot. The access may be nil.
 func (a *access) checkNothingIsHeld() error {
 	if a == nil || a.database == nil {

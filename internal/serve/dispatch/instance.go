@@ -245,6 +245,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 func (p *Pool) startReplica(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
 	select {
 	case <-spec.Image.Whole():
+		spec.History = p.node.History
 		return p.node.Runtime.Start(ctx, spec)
 	case <-spec.Image.Lost():
 		return nil, spec.Image.Err()

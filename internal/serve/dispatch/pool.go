@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -37,6 +38,8 @@ type Node struct {
 	Log     func(event.Event)
 	// Now is the agreed time of day. It may be nil if no snapshot has a max_age.
 	Now func() time.Time
+	// History, which may be nil, is given to each replica's start.
+	History *reads.History
 
 	spares    spareSet
 	readAhead atomic.Int64 // bytes of answers; see nodeAheadBytes

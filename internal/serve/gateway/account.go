@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	sendingCredit, readingCredit = 2 * time.Second, rawio.SmallBytes / steadyRate * time.Second
 	// slowestUpload is the pace, in bytes a second, at which a request's body may take any time.
 	slowestUpload = 1 << 10
+	// longestTurn bounds how long an answer in HTTP/2 waits behind others, since it may be its own reader that has stopped.
+	longestTurn = 10 * time.Minute
 	// lastWordTime is all that is left to a client that was shed, to be told so.
 	lastWordTime = 100 * time.Millisecond
 )
@@ -50,6 +54,7 @@ type account struct {
 	beforeLent  int64 // held
 	owesNothing bool  // it is never stalled
 	inBody      bool  // what the client sends earns it time
+	between     bool  // the deadline is for a request to begin, in HTTP/1
 }
 
 // readiness returns an account's ready for a real socket.
@@ -68,7 +73,7 @@ func readiness(socket rawio.Socket) func(event int16) bool {
 func (a *account) Await() error {
 	a.begin(unix.POLLIN)
 	err := a.stream.Await()
-	if err != nil && a.wasShed() && a.ready(unix.POLLIN) { // a request has crossed with the decision
+	if err != nil && (a.wasShed() && a.ready(unix.POLLIN) || a.extendIfSeenLate(err)) { // a request has crossed with the decision
 		err = nil
 	}
 	a.end(unix.POLLIN, 0, err)
@@ -78,8 +83,24 @@ func (a *account) Await() error {
 func (a *account) Read(p []byte) (int, error) {
 	a.begin(unix.POLLIN)
 	n, err := a.stream.Read(p)
+	if err != nil && a.extendIfSeenLate(err) {
+		n, err = a.stream.Read(p)
+	}
 	a.end(unix.POLLIN, n, err)
 	return n, err
+}
+
+// extendIfSeenLate gives a request its time if it has begun to arrive, though the wait for it has timed out.
+// A node that is kept from its cores finds the deadline passed before it looks at the socket.
+func (a *account) extendIfSeenLate(err error) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.between || a.shed || !errors.Is(err, os.ErrDeadlineExceeded) || !a.ready(unix.POLLIN) {
+		return false
+	}
+	a.between, a.deadline = false, time.Now().Add(readTimeout)
+	a.SetDeadline(a.deadline)
+	return true
 }
 
 // Write goes in pieces, so that a client that reads a large answer is seen to.
@@ -132,6 +153,33 @@ func (a *account) beginTransfer(first, most time.Duration) {
 	a.since, a.credit = time.Now().Add(first), most
 }
 
+// waitBehind keeps a write's deadline from passing while the client may be reading other answers, for as long as ahead says. It does so until stop.
+func (a *account) waitBehind(ahead func() time.Duration) (stop func()) {
+	var timer *time.Timer
+	began, stopped := time.Now(), false
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	timer = time.AfterFunc(writeTimeout/2, func() {
+		wait := ahead()
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if stopped || a.shed || time.Since(began) > longestTurn {
+			return
+		}
+		if turn := time.Now().Add(wait + writeTimeout/2); wait > time.Second && turn.After(a.deadline) {
+			a.deadline = turn
+			a.SetDeadline(turn)
+		}
+		timer.Reset(time.Second)
+	})
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		stopped = true
+		timer.Stop()
+	}
+}
+
 // awaitClient gives the client that long for its next step, to send or to read.
 func (a *account) awaitClient(patience time.Duration) { a.await(patience, 0) }
 
@@ -146,6 +194,13 @@ func (a *account) await(patience time.Duration, uses int) {
 	a.since, a.moved, a.uses, a.credit, a.inBody, a.owesNothing = time.Now(), 0, uses, 0, false, false
 	a.deadline = a.since.Add(patience)
 	a.SetDeadline(a.deadline)
+}
+
+// setBetween says whether a connection in HTTP/1 waits for a request to begin.
+func (a *account) setBetween(between bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.between = between
 }
 
 // awaitNothing says that the client owes nothing, until the next await. The deadlines are then the caller's to set.

@@ -188,7 +188,8 @@ type pieceWriter struct {
 	mayTrail bool          // the answer may end in a trailer though it states its length, and the client wants that
 	readsOn  bool          // the function may go on reading the request after it has answered
 
-	early    bool        // the answer has ended, in exchange.EarlyEnd or with its head, and the function goes on
+	early    bool        // the answer has ended, in exchange.EarlyEnd or with its head or last byte, and the function goes on
+	ending   bool        // it has ended with its last byte, so the function is most likely about to return
 	complete atomic.Bool // the client is getting the last of the answer, and no longer cancels the request by leaving
 }
 
@@ -197,6 +198,11 @@ func (w *pieceWriter) copy(piece []byte, rest exchange.Body) error {
 	for err == nil {
 		if err := w.writePiece(piece); err != nil {
 			return err
+		}
+		if w.freesClient() {
+			w.early, w.ending = true, true
+			w.complete.Store(true)
+			return nil
 		}
 		piece, err = rest.Next()
 		if w.early = exchange.IsEarlyEnd(piece, err); w.early {
@@ -220,6 +226,11 @@ func (w *pieceWriter) copy(piece []byte, rest exchange.Body) error {
 	return nil
 }
 
+// freesClient reports whether, once it has the latest piece, the client may send its next request, or leave only because it has been told to.
+func (w *pieceWriter) freesClient() bool {
+	return w.left == 0 && w.x.h2 == nil && !w.x.request.Header.ConnectionClose() && (w.x.upload == nil || w.x.upload.isWhole())
+}
+
 // chunkOverhead is the most that appendChunk adds to a piece.
 const chunkOverhead = len("10000\r\n\r\n")
 
@@ -234,7 +245,7 @@ func (w *pieceWriter) writePiece(piece []byte) error {
 			return errWrongLength
 		}
 		w.left -= int64(len(piece))
-		w.complete.Store(w.left == 0 && w.readsOn)
+		w.complete.Store(w.left == 0 && w.readsOn || w.freesClient()) // the client may leave before the write returns
 	}
 	x := w.x
 	if !w.chunked && len(x.out) == 0 {

@@ -23,18 +23,19 @@ const (
 
 // A connection is what an exchange needs to know of the one that it is on.
 type connection struct {
-	conn     stream      // the account, or TLS over it
-	peer     address     // the other end, which may be a proxy
-	https    bool        // the client speaks TLS
-	viaProxy bool        // the socket's other end is a trusted proxy
-	unnamed  bool        // a proxy has left out the PROXY header that it owes
-	from     *calls.Conn // nil unless it carries an instance's calls
-	socket   rawio.Socket
-	h2       *h2Request // nil in HTTP/1; otherwise conn and account are this one request's
-	hangUp   *hangUp
-	account  *account
-	owner    *share // of the account, between requests; nil for a trusted proxy
-	draining *atomic.Bool
+	conn      stream      // the account, or TLS over it
+	peer      address     // the other end, which may be a proxy
+	https     bool        // the client speaks TLS
+	viaProxy  bool        // the socket's other end is a trusted proxy
+	unnamed   bool        // a proxy has left out the PROXY header that it owes
+	from      *calls.Conn // nil unless it carries an instance's calls
+	socket    rawio.Socket
+	h2        *h2Request // nil in HTTP/1; otherwise conn and account are this one request's
+	hangUp    *hangUp
+	account   *account
+	owner     *share // of the account, between requests; nil for a trusted proxy
+	draining  *atomic.Bool
+	finishing *atomic.Int64 // its server's
 }
 
 // resetOnClose says whether the socket's close drops what is unsent, and tells the client of a failure.

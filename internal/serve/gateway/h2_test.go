@@ -89,16 +89,21 @@ func (f *framer) ask(method, path string, whole bool) {
 
 // outcome returns the next status, or else "reset" or "closed".
 func (f *framer) outcome() string {
+	_, got := f.anyOutcome()
+	return got
+}
+
+func (f *framer) anyOutcome() (stream uint32, got string) {
 	for {
 		frame, err := f.ReadFrame()
 		if err != nil {
-			return "closed"
+			return 0, "closed"
 		}
 		switch frame := frame.(type) {
 		case *http2.MetaHeadersFrame:
-			return frame.PseudoValue("status")
+			return frame.StreamID, frame.PseudoValue("status")
 		case *http2.RSTStreamFrame:
-			return "reset"
+			return frame.StreamID, "reset"
 		}
 	}
 }

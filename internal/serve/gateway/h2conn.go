@@ -117,6 +117,7 @@ func (h *h2Conn) receive(p []byte) (int, error) {
 	charged := h.hadLongHeader
 	h.frames.scan(p[:n], func(f frameStart) {
 		h.unread.heard(f)
+		h.rewritten.windows.heard(f)
 		h.hadLongHeader = h.hadLongHeader || f.kind() == http2.FrameContinuation
 	})
 	if h.hadLongHeader && !charged {
@@ -135,7 +136,8 @@ func (h *h2Conn) receive(p []byte) (int, error) {
 }
 
 func (h *h2Conn) Write(p []byte) (int, error) {
-	h.rewritten.noteResets(p)
+	h.rewritten.uploads.wrote(p)
+	h.rewritten.windows.wrote(p)
 	n, err := h.out.Write(h.unread.wrote(p))
 	return min(n, len(p)), err
 }
@@ -209,7 +211,9 @@ func (h *h2Conn) streamEnded(room *streamRoom) {
 	h.streams--
 	if h.streams == 0 {
 		room.leave(h.place)
-		h.client.account.reclaim()
+		if h.client.account.reclaim(); h.requests == 0 { // it was one that ServeHTTP had left
+			h.awaitRequest()
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ type frameStart []byte
 func (f frameStart) length() int            { return int(f[0])<<16 | int(f[1])<<8 | int(f[2]) }
 func (f frameStart) kind() http2.FrameType  { return http2.FrameType(f[3]) }
 func (f frameStart) has(v http2.Flags) bool { return http2.Flags(f[4]).Has(v) }
-func (f frameStart) stream() uint32         { return binary.BigEndian.Uint32(f[5:]) }
+func (f frameStart) stream() uint32         { return binary.BigEndian.Uint32(f[5:]) &^ (1 << 31) }
 func (f frameStart) payload() []byte        { return f[frameHeadBytes:] }
 
 // scan takes the next bytes, and lends each frame's start to seen.

@@ -57,7 +57,7 @@ func TestTrailerThatCrossesAResetLeavesItsConnectionOpen(t *testing.T) {
 	if got := f.outcome() + " " + f.outcome(); got != "404 reset" {
 		t.Fatalf("got %s", got)
 	}
-	f.WriteHeaders(http2.HeadersFrameParam{StreamID: f.lastID, BlockFragment: []byte("\x00\x03sum\x017"), EndHeaders: true, EndStream: true})
+	f.trail()
 	f.ask("GET", "/function/none/", true)
 	if got := f.outcome(); got != "404" {
 		t.Errorf("the next request got %s", got)

@@ -13,10 +13,31 @@ import (
 
 func TestDrainResetsNoHTTP2ClientThatStillReads(t *testing.T) {
 	t.Parallel()
+	drainWhileItReads(t, false)
+}
+
+func TestDrainResetsNoHTTP2ClientForARequestThatItHasCancelled(t *testing.T) {
+	t.Parallel()
+	drainWhileItReads(t, true)
+}
+
+func drainWhileItReads(t *testing.T, cancelsAnother bool) {
 	const size = 900_000
-	s := serve(t, func(x *Exchange) { x.answer(abi.Response{Status: http.StatusOK, Body: make([]byte, size)}) })
+	running := make(chan struct{})
+	s := serve(t, func(x *Exchange) {
+		if uri, _ := x.Target(); uri == "/slow" {
+			close(running)
+			<-t.Context().Done()
+		}
+		x.answer(abi.Response{Status: http.StatusOK, Body: make([]byte, size)})
+	})
 	f := frameTo(t, s, size)
 	f.WriteWindowUpdate(0, size)
+	if cancelsAnother {
+		f.ask("GET", "/slow", true)
+		<-running
+		f.WriteRSTStream(f.lastID, http2.ErrCodeCancel)
+	}
 	f.ask("GET", "/", true)
 	if got := f.outcome(); got != "200" {
 		t.Fatalf("got %s", got)

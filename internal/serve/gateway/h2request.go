@@ -8,8 +8,10 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -24,23 +26,38 @@ import (
 // resetTime is how long the reset of a stream may wait for the socket, before all of the connection is closed.
 const resetTime = 2 * time.Second
 
+// abandonTime is how long a cancelled request keeps its place on the connection. It bounds how fast a client can pile such requests up.
+const abandonTime = 100 * time.Millisecond
+
 // ServeHTTP makes an Exchange of a request, to which the stream is what a socket is to one in HTTP/1.
+//
+// net/http runs only h2Streams handlers for a connection, so this one does not wait for a cancelled request that its
+// function is still working on. After an abort net/http neither reads nor reuses w, whose writes then fail.
 func (h *h2Conn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !h.serve(w, r) {
+	first := h.requestBegan()
+	defer h.requestEnded()
+	done, answered := make(chan bool, 1), false
+	go func() { done <- h.serve(w, r, first) }()
+	select {
+	case answered = <-done:
+	case <-r.Context().Done():
+		select {
+		case answered = <-done:
+		case <-time.After(abandonTime):
+		}
+	}
+	if !answered {
 		panic(http.ErrAbortHandler)
 	}
 }
 
-func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
+func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request, first bool) (answered bool) {
 	c := h.client
 	defer func() {
 		if bug := recover(); bug != nil {
 			panics.Report(c.server.log, "a client's request", bug)
 		}
 	}()
-	first := h.requestBegan()
-	defer h.requestEnded()
-
 	s := newH2Request(h, w, r)
 	budget := c.server.budget
 	// Nothing may wait between this look at the budget and the charge.
@@ -50,7 +67,7 @@ func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
 		return false
 	}
 	own := c.connection
-	own.account = budget.enter(&account{stream: s, ready: h.mayBeReady, fixed: connectionBytes, owner: c.owner}, leastExchangeBytes)
+	own.account = budget.enter(&account{stream: s, ready: s.mayBeReady, fixed: connectionBytes, owner: c.owner}, leastExchangeBytes)
 	defer budget.close(own.account)
 	own.account.hadOwnAnswer = !first
 	own.conn, own.hangUp, own.h2 = own.account, &hangUp{}, s
@@ -68,9 +85,12 @@ func (h *h2Conn) serve(w http.ResponseWriter, r *http.Request) (answered bool) {
 }
 
 // mayBeReady is a request's account's ready. Bytes in the socket may be that request's, and a client
-// that is no hog has the benefit of the doubt. Room in the socket does not mean that flow control lets it send.
-func (h *h2Conn) mayBeReady(event int16) bool {
-	c := h.client
+// that is no hog has the benefit of the doubt. A write needs room in the socket, and leave from flow control.
+func (s *h2Request) mayBeReady(event int16) bool {
+	c := s.conn.client
+	if event == unix.POLLOUT {
+		return s.conn.rewritten.windows.allow(s.written.Load()) && c.account.ready(event)
+	}
 	return event == unix.POLLIN && !c.server.budget.isHog(c.owner, 0) && c.account.ready(event)
 }
 
@@ -122,7 +142,9 @@ func (x *Exchange) writeInHTTP2(body []byte, trailer []abi.Field) error {
 	s := x.h2
 	dropped := s.dropLongBody()
 	s.conn.out.holders.Add(1)
+	stop := x.account.waitBehind(s.conn.unread.patience)
 	err := x.write(body)
+	stop()
 	s.conn.out.holders.Add(-1)
 	s.setTrailer(trailer)
 	if err != nil || !x.bodyUnread || s.ofHog || x.grpcType() != "" {
@@ -155,8 +177,10 @@ type h2Request struct {
 	w                http.ResponseWriter
 	r                *http.Request
 	reading, writing deadline
-	goesOn           bool     // after its head
-	announced        []string // the names of its trailer
+	written          atomic.Int64 // bytes of its answer, with those of a write under way
+	goesOn           bool         // after its head
+	upload           *h2Upload    // nil unless it goes on
+	announced        []string     // the names of its trailer
 	// ofHog says that it is refused, with no body that the client could hold up. One write can open hundreds
 	// of requests, so a hog must stop short of the budget's end, and cannot be left to be shed.
 	ofHog bool
@@ -164,8 +188,13 @@ type h2Request struct {
 
 func newH2Request(h *h2Conn, w http.ResponseWriter, r *http.Request) *h2Request {
 	s := &h2Request{Conn: h, conn: h, w: w, r: r}
-	_, s.goesOn = r.Trailer[trailerWrapper]
-	s.announced = slices.DeleteFunc(slices.Sorted(maps.Keys(r.Trailer)), func(name string) bool { return name == trailerWrapper })
+	if stream, err := strconv.ParseUint(r.Header.Get(uploadField), 10, 32); err == nil {
+		delete(r.Header, uploadField)
+		if s.goesOn, s.upload = true, h.rewritten.uploads.find(uint32(stream)); s.upload == nil {
+			s.Close() // it has been reset, and must not pass for whole without its trailer
+		}
+	}
+	s.announced = slices.Sorted(maps.Keys(r.Trailer))
 	control, past := http.NewResponseController(w), time.Unix(1, 0)
 	// HTTP/2 supports both deadlines, so neither fails.
 	s.reading.interrupt = func() { _ = control.SetReadDeadline(past) }
@@ -194,6 +223,7 @@ func (s *h2Request) Write(p []byte) (n int, err error) {
 		return 0, err
 	}
 	defer s.writing.end()
+	s.written.Add(int64(len(p)))
 	if len(p) > 0 { // even an empty write fails after a status that allows no body
 		n, err = s.w.Write(p)
 	}
@@ -229,12 +259,11 @@ func (s *h2Request) setTrailer(trailer []abi.Field) {
 	}
 }
 
-func (s *h2Request) trailer() (fields []abi.Field) {
-	for _, field := range s.r.Trailer[trailerWrapper] {
-		name, value, _ := strings.Cut(field, ":")
-		fields = append(fields, abi.Field{Name: http.CanonicalHeaderKey(name), Value: value})
+func (s *h2Request) trailer() []abi.Field {
+	if s.upload == nil || s.upload.trailer.Load() == nil {
+		return nil
 	}
-	return fields
+	return *s.upload.trailer.Load()
 }
 
 func (s *h2Request) Await() error      { return nil }

@@ -4,24 +4,27 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/forktree/forktree/internal/abi"
 )
 
 const (
 	// pathWrapper makes a query of a path, since net/http resets a request whose path it cannot unescape.
 	pathWrapper = "/?"
-	// trailerWrapper carries each field of a trailer as "name:value", since net/http drops those that were not announced.
-	trailerWrapper = "Forktree-Trailer"
+	// uploadField tells the handler of an h2Upload its stream.
+	uploadField = "Forktree-Upload-Stream"
 	// h2TableBytes is HTTP/2's default size of a header table.
 	h2TableBytes = 4096
 )
 
-var trailerWrapperOnWire = strings.ToLower(trailerWrapper)
+var uploadFieldOnWire = strings.ToLower(uploadField)
 
 // An h2Rewriter stands between a client's frames and net/http, and wraps what that would lose. h2Request unwraps it.
 // It refuses nothing itself: for a faulty header it passes on one with the same kind of fault.
@@ -33,10 +36,9 @@ type h2Rewriter struct {
 	decoder *hpack.Decoder
 	encoder *hpack.Encoder
 	block   bytes.Buffer // the encoder's output
-
-	mu      sync.Mutex // guards the rest
-	written frameScanner
-	resets  []uint32 // the last h2Streams streams that net/http has reset
+	newest  uint32       // of the streams that have begun
+	uploads h2Uploads
+	windows h2Windows
 }
 
 func newH2Rewriter(from io.Reader) *h2Rewriter {
@@ -68,6 +70,18 @@ func (r *h2Rewriter) nextFrame() error {
 	if _, err := io.ReadFull(r.from, head); err != nil {
 		return err
 	}
+	if head.kind() == http2.FrameRSTStream {
+		r.uploads.end(head.stream())
+	}
+	if head.kind() == http2.FrameSettings && head.length() <= h2FrameBytes {
+		frame := append(slices.Clone(head), make([]byte, head.length())...)
+		if _, err := io.ReadFull(r.from, frame.payload()); err != nil {
+			return err
+		}
+		r.windows.heardSettings(frame.payload())
+		r.ready = frame
+		return nil
+	}
 	if head.kind() != http2.FrameHeaders || head.length() > h2FrameBytes { // net/http ends the connection at the second
 		r.ready, r.passing = head, head.length()
 		return nil
@@ -97,32 +111,39 @@ func (r *h2Rewriter) rewriteHeader(framer *http2.Framer) error {
 	if err != nil {
 		return err
 	}
-	header, wrap := frame.(*http2.MetaHeadersFrame), wrapHead
-	if len(header.PseudoFields()) == 0 {
-		if r.wasReset(header.StreamID) { // net/http would take it for a new stream's head, and end the connection
-			return nil
-		}
-		wrap = wrapTrailer
+	header := frame.(*http2.MetaHeadersFrame)
+	begins := header.StreamID > r.newest
+	if !begins && len(header.PseudoFields()) == 0 {
+		return r.takeTrailer(framer, header)
+	}
+	r.newest = max(r.newest, header.StreamID)
+	fields := wrapHead(header)
+	if begins && !header.StreamEnded() && !r.uploads.begin(header.StreamID) { // the client has far more streams than it may
+		fields = malformedFields
 	}
 	first := http2.HeadersFrameParam{StreamID: header.StreamID, EndStream: header.StreamEnded(), Priority: header.Priority}
-	return r.writeHeader(framer, first, wrap(header))
+	return r.writeHeader(framer, first, fields)
 }
 
-// noteResets takes what net/http writes.
-func (r *h2Rewriter) noteResets(p []byte) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.written.scan(p, func(f frameStart) {
-		if f.kind() == http2.FrameRSTStream && !slices.Contains(r.resets, f.stream()) {
-			r.resets = append(r.resets[max(0, len(r.resets)+1-h2Streams):], f.stream())
-		}
-	})
-}
-
-func (r *h2Rewriter) wasReset(stream uint32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Contains(r.resets, stream)
+// takeTrailer passes on only the body's end, which costs no more than its stream however late it comes.
+func (r *h2Rewriter) takeTrailer(framer *http2.Framer, trailer *http2.MetaHeadersFrame) error {
+	upload := r.uploads.find(trailer.StreamID)
+	if upload == nil {
+		return nil
+	}
+	var size uint32
+	for _, field := range trailer.Fields {
+		size += field.Size()
+	}
+	if size > maxHeaderBytes || trailer.Truncated || !trailer.StreamEnded() {
+		return r.writeHeader(framer, http2.HeadersFrameParam{StreamID: trailer.StreamID}, malformedFields)
+	}
+	var fields []abi.Field
+	for _, field := range trailer.Fields {
+		fields = append(fields, abi.Field{Name: http.CanonicalHeaderKey(field.Name), Value: field.Value})
+	}
+	upload.trailer.CompareAndSwap(nil, &fields)
+	return framer.WriteData(trailer.StreamID, true, nil)
 }
 
 // malformedFields have their stream reset.
@@ -138,24 +159,11 @@ func wrapHead(header *http2.MetaHeadersFrame) []hpack.HeaderField {
 			fields[i].Value = pathWrapper + field.Value
 		}
 	}
-	if !header.StreamEnded() {
-		fields = append(fields, hpack.HeaderField{Name: "trailer", Value: trailerWrapperOnWire})
+	fields = slices.DeleteFunc(fields, func(field hpack.HeaderField) bool { return field.Name == uploadFieldOnWire })
+	if !header.StreamEnded() { // a sensitive field takes no room in the table
+		fields = append(fields, hpack.HeaderField{Name: uploadFieldOnWire, Value: strconv.FormatUint(uint64(header.StreamID), 10), Sensitive: true})
 	}
 	return fields
-}
-
-func wrapTrailer(trailer *http2.MetaHeadersFrame) []hpack.HeaderField {
-	var size uint32
-	for i, field := range trailer.Fields {
-		if size += field.Size(); size > maxHeaderBytes {
-			return malformedFields
-		}
-		trailer.Fields[i] = hpack.HeaderField{Name: trailerWrapperOnWire, Value: field.Name + ":" + field.Value}
-	}
-	if trailer.Truncated {
-		return malformedFields
-	}
-	return trailer.Fields
 }
 
 func (r *h2Rewriter) writeHeader(framer *http2.Framer, first http2.HeadersFrameParam, fields []hpack.HeaderField) error {

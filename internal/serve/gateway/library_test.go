@@ -31,7 +31,7 @@ func BenchmarkAgainstNetHTTP(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	go own.Serve()
+	own.Serve()
 	defer own.Close()
 	library := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sent, _ := io.ReadAll(r.Body)

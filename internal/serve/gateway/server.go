@@ -18,6 +18,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/panics"
+	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
@@ -52,10 +53,13 @@ type Server struct {
 	hangUps  *hangUpPoller
 	budget   *Budget
 	draining atomic.Bool
-	serving  sync.WaitGroup
+	// finishing counts the answers in pieces, and the requests that go on after those, apart from their connections.
+	finishing atomic.Int64
+	serving   sync.WaitGroup
 
-	mu      sync.Mutex // guards clients, and orders additions to serving before Drain's wait
+	mu      sync.Mutex // guards these
 	clients map[*client]struct{}
+	closed  bool
 }
 
 // NewServer takes over a TCP listener.
@@ -68,8 +72,11 @@ func NewServer(listener net.Listener, handler Handler, budget *Budget, log *slog
 	return &Server{listener: listener, handler: handler, budget: budget, log: log, hangUps: hangUps, clients: map[*client]struct{}{}}, nil
 }
 
-// Serve accepts clients until Drain or Close.
-func (s *Server) Serve() {
+// Serve begins to accept clients, until Drain or Close.
+func (s *Server) Serve() { s.serving.Go(s.accept) }
+
+// accept counts as serving, so that a drain waits for the last connection that it has taken.
+func (s *Server) accept() {
 	var warnAt time.Time
 	for {
 		conn, err := s.listener.Accept()
@@ -98,7 +105,7 @@ func (s *Server) Serve() {
 		}
 		c := s.newClient(conn.(rawio.Socket))
 		s.mu.Lock()
-		if s.draining.Load() {
+		if s.closed {
 			c.close()
 		} else {
 			s.clients[c] = struct{}{}
@@ -121,10 +128,20 @@ func (s *Server) Drain(ctx context.Context) {
 	case <-drained:
 	case <-ctx.Done():
 	}
+	s.AwaitFinishing(ctx)
+}
+
+// AwaitFinishing waits for the answers in pieces, and for the requests that go on after them. It turns no new one away.
+func (s *Server) AwaitFinishing(ctx context.Context) {
+	for s.finishing.Load() > 0 && poll.Sleep(ctx, sweepEvery/10) {
+	}
 }
 
 // Close hangs up on everyone.
 func (s *Server) Close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
 	s.stop(func(c *client) {
 		c.conn.Close()
 		c.hangUp.cancel()
@@ -166,7 +183,7 @@ func (s *Server) newClient(socket rawio.Socket) *client {
 	account := s.budget.open(rawStream(socket), readiness(socket), fixed)
 	c := &client{server: s, connection: connection{
 		socket: socket,
-		conn:   account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining,
+		conn:   account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining, finishing: &s.finishing,
 	}}
 	c.from, _ = socket.(*calls.Conn)
 	c.viaProxy = s.proxies.include(c.peer.ip)
@@ -250,6 +267,7 @@ func (c *client) await(uses int) error {
 		patience = drainGrace
 	}
 	c.account.await(patience, uses)
+	c.account.setBetween(true)
 	c.mu.Unlock()
 
 	var err error
@@ -265,6 +283,7 @@ func (c *client) await(uses int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.idle = false
+	c.account.setBetween(false)
 	return err
 }
 

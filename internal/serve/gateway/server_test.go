@@ -55,7 +55,7 @@ func serve(t *testing.T, handler Handler, adjust ...func(*Server)) *Server {
 	for _, adjust := range adjust {
 		adjust(s)
 	}
-	go s.Serve()
+	s.Serve()
 	t.Cleanup(s.Close)
 	return s
 }
@@ -286,7 +286,7 @@ func exchangeOn(conn net.Conn, b *Budget) *Exchange {
 		net.Conn
 		socketOnly
 	}{Conn: conn}, func(int16) bool { return true }, connectionBytes)
-	return newExchange(connection{conn: a, hangUp: newHangUp(a), account: a, draining: new(atomic.Bool)})
+	return newExchange(connection{conn: a, hangUp: newHangUp(a), account: a, draining: new(atomic.Bool), finishing: new(atomic.Int64)})
 }
 
 type socketOnly interface {

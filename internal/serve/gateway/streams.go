@@ -26,6 +26,8 @@ const (
 	gatherTime, h2cGatherTime = 250 * time.Millisecond, time.Millisecond
 	// uploadPatience is how far a streamed body may fall behind slowestUpload, unless it is for an HTTP/2 server.
 	uploadPatience = time.Minute
+	// endingTime is how long a connection waits for a handler that has written its last byte.
+	endingTime = 50 * time.Millisecond
 	// pumpBytes is charged for the goroutines and the state with which the mesh or a runtime carries a stream.
 	pumpBytes = 8 << 10
 
@@ -225,9 +227,13 @@ func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer disp
 	out := &pieceWriter{x: x, left: statedLength(head), allowed: allowedBytes(spec, head), patience: spec.IdleTimeout}
 	out.readsOn = spec.Runtime == manifest.RuntimeProcess && x.length != 0
 	out.mayTrail = spec.SpeaksH2C() && x.acceptsTrailer()
+	if head.Status != http.StatusSwitchingProtocols { // which has no whole answer, and may outlast a caller that has ended
+		x.finishing.Add(1) // before the client has an answer, and so until finishRequest counts it
+		defer x.finishing.Add(-1)
+	}
 	defer func() {
 		if out.early {
-			f.finishRequest(x, head.Status, body)
+			f.finishRequest(x, head.Status, body, out.ending)
 		} else {
 			body.Close()
 		}
@@ -279,18 +285,34 @@ func (x *Exchange) acceptsTrailer() bool {
 
 // finishRequest follows an answer that has ended before its request. It returns once the client has sent all, or the function
 // takes no more. What is then still on its way to the function has a place of its own in the room, and holds up no connection.
-func (f *Function) finishRequest(x *Exchange, status int, answer exchange.Body) {
+func (f *Function) finishRequest(x *Exchange, status int, answer exchange.Body, ending bool) {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for exchange.IsEarlyEnd(answer.Next()) { // however the request ends, it has had its answer
+		}
+	}()
+	if ending { // a second place could cost another stream its own
+		select {
+		case <-ended:
+			answer.Close()
+			return
+		case <-time.After(endingTime):
+		}
+	}
 	room := x.room
 	rest := &openStream{client: x.stream.client, grace: x.stream.grace, ofInstance: x.stream.ofInstance, fixed: pumpBytes + int64(len(x.encoded))}
 	rest.abort = func() { go answer.Close() }
 	room.enter(rest)
 	f.chargeInstance(rest, answer)
-	over := make(chan struct{})
+	over, finishing := make(chan struct{}), x.finishing
+	finishing.Add(1)
 	go func() {
 		defer close(over)
+		defer finishing.Add(-1)
 		defer room.leave(rest)
 		defer answer.Close()
-		_, _ = answer.Next() // however the request ends, it has had its answer
+		<-ended
 	}()
 	if x.upload == nil {
 		return

@@ -46,6 +46,11 @@ const (
 	StoreServiceHasCopyProcedure = "/forktree.v1.StoreService/HasCopy"
 	// StoreServiceInventoryProcedure is the fully-qualified name of the StoreService's Inventory RPC.
 	StoreServiceInventoryProcedure = "/forktree.v1.StoreService/Inventory"
+	// StoreServiceReplicaReadsProcedure is the fully-qualified name of the StoreService's ReplicaReads
+	// RPC.
+	StoreServiceReplicaReadsProcedure = "/forktree.v1.StoreService/ReplicaReads"
+	// StoreServiceTryHereProcedure is the fully-qualified name of the StoreService's TryHere RPC.
+	StoreServiceTryHereProcedure = "/forktree.v1.StoreService/TryHere"
 )
 
 // NodeServiceClient is a client for the forktree.v1.NodeService service.
@@ -196,6 +201,10 @@ type StoreServiceClient interface {
 	HasCopy(context.Context, *HasCopyRequest) (*HasCopyResponse, error)
 	// Inventory lists every snapshot of which HasCopy would say so.
 	Inventory(context.Context, *InventoryRequest) (*InventoryResponse, error)
+	// ReplicaReads sums up the starts of a function's replicas on the node, if their revision has no record of its own.
+	ReplicaReads(context.Context, *ReplicaReadsRequest) (*ReplicaReadsResponse, error)
+	// TryHere starts one trial instance of a revision, with the present values of its secrets.
+	TryHere(context.Context, *TryHereRequest) (*TryHereResponse, error)
 }
 
 // NewStoreServiceClient constructs a client for the forktree.v1.StoreService service. By default,
@@ -227,14 +236,28 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Inventory")),
 			connect.WithClientOptions(opts...),
 		),
+		replicaReads: connect.NewClient[ReplicaReadsRequest, ReplicaReadsResponse](
+			httpClient,
+			baseURL+StoreServiceReplicaReadsProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ReplicaReads")),
+			connect.WithClientOptions(opts...),
+		),
+		tryHere: connect.NewClient[TryHereRequest, TryHereResponse](
+			httpClient,
+			baseURL+StoreServiceTryHereProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("TryHere")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // storeServiceClient implements StoreServiceClient.
 type storeServiceClient struct {
-	store     *connect.Client[StoreRequest, StoreResponse]
-	hasCopy   *connect.Client[HasCopyRequest, HasCopyResponse]
-	inventory *connect.Client[InventoryRequest, InventoryResponse]
+	store        *connect.Client[StoreRequest, StoreResponse]
+	hasCopy      *connect.Client[HasCopyRequest, HasCopyResponse]
+	inventory    *connect.Client[InventoryRequest, InventoryResponse]
+	replicaReads *connect.Client[ReplicaReadsRequest, ReplicaReadsResponse]
+	tryHere      *connect.Client[TryHereRequest, TryHereResponse]
 }
 
 // Store calls forktree.v1.StoreService.Store.
@@ -264,6 +287,24 @@ func (c *storeServiceClient) Inventory(ctx context.Context, req *InventoryReques
 	return nil, err
 }
 
+// ReplicaReads calls forktree.v1.StoreService.ReplicaReads.
+func (c *storeServiceClient) ReplicaReads(ctx context.Context, req *ReplicaReadsRequest) (*ReplicaReadsResponse, error) {
+	response, err := c.replicaReads.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TryHere calls forktree.v1.StoreService.TryHere.
+func (c *storeServiceClient) TryHere(ctx context.Context, req *TryHereRequest) (*TryHereResponse, error) {
+	response, err := c.tryHere.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StoreServiceHandler is an implementation of the forktree.v1.StoreService service.
 type StoreServiceHandler interface {
 	// Store returns once the node has a verified copy synced to disk.
@@ -272,6 +313,10 @@ type StoreServiceHandler interface {
 	HasCopy(context.Context, *HasCopyRequest) (*HasCopyResponse, error)
 	// Inventory lists every snapshot of which HasCopy would say so.
 	Inventory(context.Context, *InventoryRequest) (*InventoryResponse, error)
+	// ReplicaReads sums up the starts of a function's replicas on the node, if their revision has no record of its own.
+	ReplicaReads(context.Context, *ReplicaReadsRequest) (*ReplicaReadsResponse, error)
+	// TryHere starts one trial instance of a revision, with the present values of its secrets.
+	TryHere(context.Context, *TryHereRequest) (*TryHereResponse, error)
 }
 
 // NewStoreServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -299,6 +344,18 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Inventory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceReplicaReadsHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceReplicaReadsProcedure,
+		svc.ReplicaReads,
+		connect.WithSchema(storeServiceMethods.ByName("ReplicaReads")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceTryHereHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceTryHereProcedure,
+		svc.TryHere,
+		connect.WithSchema(storeServiceMethods.ByName("TryHere")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/forktree.v1.StoreService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StoreServiceStoreProcedure:
@@ -307,6 +364,10 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceHasCopyHandler.ServeHTTP(w, r)
 		case StoreServiceInventoryProcedure:
 			storeServiceInventoryHandler.ServeHTTP(w, r)
+		case StoreServiceReplicaReadsProcedure:
+			storeServiceReplicaReadsHandler.ServeHTTP(w, r)
+		case StoreServiceTryHereProcedure:
+			storeServiceTryHereHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -326,4 +387,12 @@ func (UnimplementedStoreServiceHandler) HasCopy(context.Context, *HasCopyRequest
 
 func (UnimplementedStoreServiceHandler) Inventory(context.Context, *InventoryRequest) (*InventoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.StoreService.Inventory is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ReplicaReads(context.Context, *ReplicaReadsRequest) (*ReplicaReadsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.StoreService.ReplicaReads is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) TryHere(context.Context, *TryHereRequest) (*TryHereResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.StoreService.TryHere is not implemented"))
 }

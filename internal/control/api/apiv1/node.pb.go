@@ -1922,6 +1922,201 @@ func (x *InventoryResponse) GetSnapshots() [][]byte {
 	return nil
 }
 
+type ReplicaReadsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReadsRequest) Reset() {
+	*x = ReplicaReadsRequest{}
+	mi := &file_forktree_v1_node_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReadsRequest) ProtoMessage() {}
+
+func (x *ReplicaReadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReadsRequest.ProtoReflect.Descriptor instead.
+func (*ReplicaReadsRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReplicaReadsRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+type ReplicaReadsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By host, as a revision's start has them.
+	ReadsJson     []byte `protobuf:"bytes,1,opt,name=reads_json,json=readsJson,proto3" json:"reads_json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReadsResponse) Reset() {
+	*x = ReplicaReadsResponse{}
+	mi := &file_forktree_v1_node_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReadsResponse) ProtoMessage() {}
+
+func (x *ReplicaReadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReadsResponse.ProtoReflect.Descriptor instead.
+func (*ReplicaReadsResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ReplicaReadsResponse) GetReadsJson() []byte {
+	if x != nil {
+		return x.ReadsJson
+	}
+	return nil
+}
+
+type TryHereRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryHereRequest) Reset() {
+	*x = TryHereRequest{}
+	mi := &file_forktree_v1_node_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryHereRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryHereRequest) ProtoMessage() {}
+
+func (x *TryHereRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryHereRequest.ProtoReflect.Descriptor instead.
+func (*TryHereRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TryHereRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *TryHereRequest) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type TryHereResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the node could make no trial.
+	Made bool `protobuf:"varint,1,opt,name=made,proto3" json:"made,omitempty"`
+	// Empty if the start worked.
+	Failure       string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryHereResponse) Reset() {
+	*x = TryHereResponse{}
+	mi := &file_forktree_v1_node_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryHereResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryHereResponse) ProtoMessage() {}
+
+func (x *TryHereResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryHereResponse.ProtoReflect.Descriptor instead.
+func (*TryHereResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TryHereResponse) GetMade() bool {
+	if x != nil {
+		return x.Made
+	}
+	return false
+}
+
+func (x *TryHereResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type FitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
@@ -1931,7 +2126,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[20]
+	mi := &file_forktree_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2138,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[20]
+	mi := &file_forktree_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2151,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FitRequest) GetManifest() []byte {
@@ -1977,7 +2172,7 @@ type FitResponse struct {
 
 func (x *FitResponse) Reset() {
 	*x = FitResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[21]
+	mi := &file_forktree_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2184,7 @@ func (x *FitResponse) String() string {
 func (*FitResponse) ProtoMessage() {}
 
 func (x *FitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[21]
+	mi := &file_forktree_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2197,7 @@ func (x *FitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitResponse.ProtoReflect.Descriptor instead.
 func (*FitResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FitResponse) GetNode() string {
@@ -2214,7 +2409,18 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\bhas_copy\x18\x01 \x01(\bR\ahasCopy\"\x12\n" +
 	"\x10InventoryRequest\"1\n" +
 	"\x11InventoryResponse\x12\x1c\n" +
-	"\tsnapshots\x18\x01 \x03(\fR\tsnapshots\"(\n" +
+	"\tsnapshots\x18\x01 \x03(\fR\tsnapshots\"1\n" +
+	"\x13ReplicaReadsRequest\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\"5\n" +
+	"\x14ReplicaReadsResponse\x12\x1d\n" +
+	"\n" +
+	"reads_json\x18\x01 \x01(\fR\treadsJson\"H\n" +
+	"\x0eTryHereRequest\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"?\n" +
+	"\x0fTryHereResponse\x12\x12\n" +
+	"\x04made\x18\x01 \x01(\bR\x04made\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\"(\n" +
 	"\n" +
 	"FitRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"7\n" +
@@ -2225,11 +2431,13 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"NodeStatus\x12\x1e.forktree.v1.NodeStatusRequest\x1a\x1f.forktree.v1.NodeStatusResponse\x12A\n" +
 	"\x06Events\x12\x1a.forktree.v1.EventsRequest\x1a\x1b.forktree.v1.EventsResponse\x128\n" +
-	"\x03Fit\x12\x17.forktree.v1.FitRequest\x1a\x18.forktree.v1.FitResponse2\xe0\x01\n" +
+	"\x03Fit\x12\x17.forktree.v1.FitRequest\x1a\x18.forktree.v1.FitResponse2\xfb\x02\n" +
 	"\fStoreService\x12>\n" +
 	"\x05Store\x12\x19.forktree.v1.StoreRequest\x1a\x1a.forktree.v1.StoreResponse\x12D\n" +
 	"\aHasCopy\x12\x1b.forktree.v1.HasCopyRequest\x1a\x1c.forktree.v1.HasCopyResponse\x12J\n" +
-	"\tInventory\x12\x1d.forktree.v1.InventoryRequest\x1a\x1e.forktree.v1.InventoryResponseB9Z7github.com/forktree/forktree/internal/control/api/apiv1b\x06proto3"
+	"\tInventory\x12\x1d.forktree.v1.InventoryRequest\x1a\x1e.forktree.v1.InventoryResponse\x12S\n" +
+	"\fReplicaReads\x12 .forktree.v1.ReplicaReadsRequest\x1a!.forktree.v1.ReplicaReadsResponse\x12D\n" +
+	"\aTryHere\x12\x1b.forktree.v1.TryHereRequest\x1a\x1c.forktree.v1.TryHereResponseB9Z7github.com/forktree/forktree/internal/control/api/apiv1b\x06proto3"
 
 var (
 	file_forktree_v1_node_proto_rawDescOnce sync.Once
@@ -2243,7 +2451,7 @@ func file_forktree_v1_node_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_node_proto_rawDescData
 }
 
-var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_forktree_v1_node_proto_goTypes = []any{
 	(*NodeStatusRequest)(nil),     // 0: forktree.v1.NodeStatusRequest
 	(*NodeStatusResponse)(nil),    // 1: forktree.v1.NodeStatusResponse
@@ -2265,50 +2473,58 @@ var file_forktree_v1_node_proto_goTypes = []any{
 	(*HasCopyResponse)(nil),       // 17: forktree.v1.HasCopyResponse
 	(*InventoryRequest)(nil),      // 18: forktree.v1.InventoryRequest
 	(*InventoryResponse)(nil),     // 19: forktree.v1.InventoryResponse
-	(*FitRequest)(nil),            // 20: forktree.v1.FitRequest
-	(*FitResponse)(nil),           // 21: forktree.v1.FitResponse
-	nil,                           // 22: forktree.v1.NodeStatusResponse.FunctionsEntry
-	nil,                           // 23: forktree.v1.NodeStatusResponse.RepublishFailuresEntry
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*ReplicaReadsRequest)(nil),   // 20: forktree.v1.ReplicaReadsRequest
+	(*ReplicaReadsResponse)(nil),  // 21: forktree.v1.ReplicaReadsResponse
+	(*TryHereRequest)(nil),        // 22: forktree.v1.TryHereRequest
+	(*TryHereResponse)(nil),       // 23: forktree.v1.TryHereResponse
+	(*FitRequest)(nil),            // 24: forktree.v1.FitRequest
+	(*FitResponse)(nil),           // 25: forktree.v1.FitResponse
+	nil,                           // 26: forktree.v1.NodeStatusResponse.FunctionsEntry
+	nil,                           // 27: forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
 }
 var file_forktree_v1_node_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.NodeStatusResponse.instances:type_name -> forktree.v1.Instance
-	22, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
+	26, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
 	5,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
 	6,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
-	24, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
-	24, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
-	23, // 6: forktree.v1.NodeStatusResponse.republish_failures:type_name -> forktree.v1.NodeStatusResponse.RepublishFailuresEntry
-	24, // 7: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
+	28, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
+	28, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
+	27, // 6: forktree.v1.NodeStatusResponse.republish_failures:type_name -> forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	28, // 7: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
 	4,  // 8: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
-	25, // 9: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
-	25, // 10: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
-	25, // 11: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
+	29, // 9: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
+	29, // 10: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
+	29, // 11: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
 	7,  // 12: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
 	10, // 13: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	24, // 14: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	24, // 15: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	25, // 16: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	28, // 14: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	28, // 15: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 16: forktree.v1.Event.took:type_name -> google.protobuf.Duration
 	11, // 17: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	25, // 18: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
+	29, // 18: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
 	12, // 19: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
 	13, // 20: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
 	3,  // 21: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
 	0,  // 22: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
 	8,  // 23: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	20, // 24: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
+	24, // 24: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
 	14, // 25: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
 	16, // 26: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
 	18, // 27: forktree.v1.StoreService.Inventory:input_type -> forktree.v1.InventoryRequest
-	1,  // 28: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	9,  // 29: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	21, // 30: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
-	15, // 31: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	17, // 32: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	19, // 33: forktree.v1.StoreService.Inventory:output_type -> forktree.v1.InventoryResponse
-	28, // [28:34] is the sub-list for method output_type
-	22, // [22:28] is the sub-list for method input_type
+	20, // 28: forktree.v1.StoreService.ReplicaReads:input_type -> forktree.v1.ReplicaReadsRequest
+	22, // 29: forktree.v1.StoreService.TryHere:input_type -> forktree.v1.TryHereRequest
+	1,  // 30: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	9,  // 31: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	25, // 32: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
+	15, // 33: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	17, // 34: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	19, // 35: forktree.v1.StoreService.Inventory:output_type -> forktree.v1.InventoryResponse
+	21, // 36: forktree.v1.StoreService.ReplicaReads:output_type -> forktree.v1.ReplicaReadsResponse
+	23, // 37: forktree.v1.StoreService.TryHere:output_type -> forktree.v1.TryHereResponse
+	30, // [30:38] is the sub-list for method output_type
+	22, // [22:30] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2326,7 +2542,7 @@ func file_forktree_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_node_proto_rawDesc), len(file_forktree_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

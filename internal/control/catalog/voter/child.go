@@ -58,8 +58,9 @@ func startChild(f *folder, config childConfig, log *slog.Logger) (*child, error)
 		Args: []string{childName, string(argument)},
 		Dir:  filepath.Join(f.path, socketsDir),
 		// Neither the token nor a proxy setting may reach etcd. A few threads are
-		// enough, and idle more cheaply than one for each core.
-		Env:         []string{fmt.Sprint("GOMAXPROCS=", min(cores.All(), 8))},
+		// enough, and idle more cheaply than one for each core. A build with the race
+		// detector needs its options there too; see the Makefile.
+		Env:         []string{fmt.Sprint("GOMAXPROCS=", min(cores.All(), 8)), "GORACE=" + os.Getenv("GORACE")},
 		ExtraFiles:  []*os.File{f.dir},
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}

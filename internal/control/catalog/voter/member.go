@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
@@ -40,6 +41,9 @@ const (
 // Any program that links this package can be its own child, test binaries
 // included, with no call for its main function to forget.
 func init() {
+	// etcd reserves two log segments of 64 MB ahead, which suits a far busier store.
+	// Every etcd in the process reads this without a lock, so it is set before any runs.
+	wal.SegmentSizeBytes = 8 << 20
 	if len(os.Args) == 2 && os.Args[0] == childName {
 		fmt.Fprintln(os.Stderr, runMember(os.Args[1]))
 		os.Exit(1)
@@ -62,7 +66,6 @@ func runMember(argument string) error {
 	if err := json.Unmarshal([]byte(argument), &m.childConfig); err != nil {
 		return err
 	}
-	shrinkLogSegments()
 	etcd, err := embed.StartEtcd(etcdConfig(m.childConfig))
 	if err != nil {
 		return err
@@ -173,12 +176,18 @@ func (m *member) capture() (*state, error) {
 		case m.server.Backend() != db: // etcd may have stamped the old database with the position of its leader's
 		case err != nil:
 			return nil, err
-		case s.DBIndex < applied || s.DBIndex > m.server.CommittedIndex():
+		case s.DBIndex < applied || !m.mayHaveApplied(s.DBIndex):
 			return nil, fmt.Errorf("the database in %s is damaged, so check this disk: it claims to end with entry %d", m.Data, s.DBIndex)
 		default:
 			return s, m.scrub() // after the copy, which a fresh hash is about to vouch for
 		}
 	}
+}
+
+// mayHaveApplied allows for a restart on the same database. etcd then knows less to be
+// committed than it has applied, until it has replayed its log and heard from a leader.
+func (m *member) mayHaveApplied(index uint64) bool {
+	return index <= m.server.CommittedIndex() || index <= readData(m.Data).lastIndex()
 }
 
 func (m *member) keepCheckpoint() error {

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"sync"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,9 +32,6 @@ import (
 
 // genesisIndex is the last index of a cluster in which nothing has happened.
 const genesisIndex = 1
-
-// etcd reserves two log segments of 64 MB ahead, which suits a far busier store.
-var shrinkLogSegments = sync.OnceFunc(func() { wal.SegmentSizeBytes = 8 << 20 })
 
 func confState(voters int) *raftpb.ConfState {
 	conf := &raftpb.ConfState{AutoLeave: new(false)}
@@ -158,7 +154,6 @@ func writeMember(data string, s *state, id uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	shrinkLogSegments()
 	log, err := wal.Create(panickingLogger(), datadir.ToWALDir(data), metadata)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -81,26 +82,49 @@ func (p *Pager) supervise() error {
 	}
 	_ = p.sender.CloseRead()       // or the tree could leave descriptors there, and the memory behind them
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor
+	for err == nil {
+		fd, err = p.answerAll(fd)
+	}
+	return err
+}
+
+// answerAll takes over a listener. A poll of one reports an error if a signal interrupts it, after which Go's
+// poller waits no more for that descriptor. answerAll then returns another, with which to go on.
+func (p *Pager) answerAll(fd int) (next int, err error) {
 	listener := os.NewFile(uintptr(fd), "seccomp listener")
 	defer listener.Close()
 	defer context.AfterFunc(p.ctx, func() { listener.Close() })()
 	raw, err := listener.SyscallConn()
-	if err != nil {
-		return err
+	if err := cmp.Or(err, listener.SetDeadline(time.Time{})); err != nil { // which fails unless the poller took it
+		return 0, err
 	}
-	waitErr := raw.Read(func(uintptr) bool {
-		for err == nil && readable(fd) { // receiving blocks, whatever the descriptor's flags
+	_ = raw.Read(func(uintptr) bool { // if it has been closed, Control says so too
+		for err == nil && callWaits(fd) { // receiving blocks, whatever the descriptor's flags
 			err = p.answer(fd)
 		}
 		return err != nil
 	})
-	return cmp.Or(waitErr, err)
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(fd uintptr) { next, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return next, cmp.Or(closed, err)
 }
 
-func readable(fd int) bool {
+func callWaits(listener int) bool {
+	for {
+		if events := pollNow(listener); events != unix.POLLERR {
+			return events&unix.POLLIN != 0
+		}
+	}
+}
+
+func readable(fd int) bool { return pollNow(fd)&unix.POLLIN != 0 }
+
+func pollNow(fd int) (events int16) {
 	for fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}; ; {
 		if _, err := unix.Poll(fds, 0); err != unix.EINTR {
-			return fds[0].Revents&unix.POLLIN != 0
+			return fds[0].Revents
 		}
 	}
 }

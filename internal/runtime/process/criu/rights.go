@@ -78,12 +78,12 @@ func (s *splitter) checkFilters() error {
 
 // checkRights looks at every thread of a clone that has not run yet.
 func checkRights(cell *jail.Cell, account warden.Account) error {
-	const none = "0000000000000000"
-	ids := func(id, saved uint32) string { return fmt.Sprint(id, id, saved, id) }
+	set := fmt.Sprintf("%016x", account.Capabilities())
+	ids := func(id uint32) string { return fmt.Sprint(id, id, id, id) }
 	want := map[string]string{
-		"Uid": ids(account.UID, account.UID), "Gid": ids(account.GID, account.SavedGID()),
+		"Uid": ids(account.UID), "Gid": ids(account.GID),
 		"Groups": strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(account.Groups))), "[]"),
-		"CapInh": none, "CapPrm": none, "CapEff": none, "CapAmb": none, "NoNewPrivs": "1", "Seccomp": "2",
+		"CapInh": set, "CapPrm": set, "CapEff": set, "CapAmb": set, "NoNewPrivs": "1", "Seccomp": "2",
 	}
 	checked := 0
 	for _, pid := range cell.PIDs() {

@@ -11,9 +11,9 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
-// Seclude gives each thread of an unpacked checkpoint the account's SavedGID.
+// Seclude gives each thread of an unpacked checkpoint the account's Capabilities, which one of an earlier release lacks.
 func Seclude(jail *os.Root, account warden.Account) error {
-	if account.SavedGID() == account.GID {
+	if account.Capabilities() == 0 {
 		return nil
 	}
 	s := splitter{root: jail}
@@ -26,7 +26,9 @@ func Seclude(jail *os.Root, account warden.Account) error {
 		}
 		for _, entry := range image.Entries {
 			if rights := entry.Message.(*core.CoreEntry).GetThreadCore().GetCreds(); rights != nil { // a zombie has none
-				rights.Sgid = new(account.SavedGID())
+				set := []uint32{account.Capabilities(), 0}
+				rights.CapInh, rights.CapPrm, rights.CapEff, rights.CapAmb = set, set, set, set
+				rights.Secbits = new(rights.GetSecbits() | warden.BadgeBits)
 			}
 		}
 		if err := s.encode(name, image); err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -124,6 +125,8 @@ type Session struct {
 	ctx    context.Context // ends with the instance
 
 	lookups chan struct{} // holds one for each that is under way
+
+	unpermitted atomic.Int64 // connections that wait for a permit, or got none
 
 	naming   sync.Mutex // guards these two once lookups are served, and is taken before mu
 	names    []string
@@ -305,8 +308,15 @@ func (s *Session) awaitPermit(target string) (release func(), err error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, permitWait)
 	defer cancel()
-	return s.relay.Permits.Acquire(ctx, target, limit)
+	s.unpermitted.Add(1)
+	if release, err = s.relay.Permits.Acquire(ctx, target, limit); err == nil {
+		s.unpermitted.Add(-1)
+	}
+	return release, err
 }
+
+// LackedPermit reports whether a connection has gone without a permit so far. The session may be nil.
+func (s *Session) LackedPermit() bool { return s != nil && s.unpermitted.Load() > 0 }
 
 // awaitInside returns the server's side of an admitted connection, or nil if none
 // comes within synRetry. It waits in steps, so that a freeze of the node uses up

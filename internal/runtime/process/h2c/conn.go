@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ type conn struct {
 	streamWindow   int       // that a new stream has for sending
 	settled        bool      // the server's settings have been acknowledged, before which nginx may refuse a body
 	spent          bool      // it takes no further stream
+	trailed        [2]uint32 // the last streams that had a trailer, since the next may begin before a reset is read
+	crossed        bool      // the server has reset such a one, and one of Go's ends the connection if the trailer came later
 	readBy         time.Time // until then the server may be reading an earlier stream's body
 }
 
@@ -136,6 +139,7 @@ func (c *conn) take(frame http2.Frame) error {
 	defer c.changed.Broadcast()
 	s := c.stream
 	if id := frame.Header().StreamID; id != 0 {
+		c.crossed = c.crossed || slices.Contains(c.trailed[:], id) && frame.Header().Type == http2.FrameRSTStream
 		if s == nil || s.id != id || s.failure != nil {
 			return nil
 		}
@@ -156,7 +160,7 @@ func (c *conn) take(frame http2.Frame) error {
 		c.spent = true
 		switch {
 		case s == nil || s.id <= f.LastStreamID:
-		case f.ErrCode == http2.ErrCodeNo && s.head == nil:
+		case (f.ErrCode == http2.ErrCodeNo || f.ErrCode == http2.ErrCodeProtocol && c.crossed) && s.head == nil:
 			s.fail(ErrRefused)
 		default: // a server that fails may not know how far it has got
 			s.fail(fmt.Errorf("the server ended the connection with %v", f.ErrCode))

@@ -88,6 +88,9 @@ func (s *Stream) WriteEnd(trailer []hpack.HeaderField) {
 	if len(trailer) == 0 {
 		s.WriteBody(nil, true)
 	} else if _, open := s.reserve(0, true); open {
+		s.conn.mu.Lock()
+		s.conn.trailed = [2]uint32{s.conn.trailed[1], s.id}
+		s.conn.mu.Unlock()
 		s.conn.writeFields(s.id, trailer, true)
 	}
 }

@@ -99,8 +99,17 @@ func become(order Order) error {
 	for _, group := range account.Groups {
 		groups = append(groups, int(group))
 	}
-	err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.GID)), syscall.Setuid(int(account.UID)), installFilter(rules))
-	if err != nil {
+	badged := order.Replica == nil && account.Capabilities() != 0
+	if badged {
+		if err := unix.Prctl(unix.PR_SET_SECUREBITS, BadgeBits, 0, 0, 0); err != nil {
+			return err
+		}
+	}
+	err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.GID)), syscall.Setuid(int(account.UID)))
+	if err == nil && badged {
+		err = keepBadge()
+	}
+	if err = errors.Join(err, installFilter(rules)); err != nil {
 		return err
 	}
 	// As root this could leave an image, by way of /proc.

@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,20 +19,39 @@ import (
 // have ended, the rest, such as a proxy beside the server or the reader of its log.
 //
 // A shell puts its trap off until its foreground command has ended, so that command is as good as without a parent.
+// Where that command is plain to see, it is signalled at once. Otherwise the outcome decides: see nudgeScripts.
 type termination struct {
 	first              int
 	serving, signalled map[int]bool
 	ran                map[int]string // where each process waited as the termination began; none is a trap's
 	othersBy           time.Time      // when the rest get theirs even so, since a server may never end
-	parents            map[int]int    // as the termination began
+	parents            lineage
+
+	watch        watch
+	scripts      map[int]*script
+	patience     time.Duration // that a script has to act on its signal
+	unobservable bool          // the server has no handler for SIGTERM, so it may take one that the watch does not see
+}
+
+// A lineage has each process's parent as a termination began.
+type lineage map[int]int
+
+func (l lineage) isAbove(ancestor, pid int) bool {
+	for range len(l) { // it was not read at one instant
+		if pid = l[pid]; pid == ancestor || pid == 0 {
+			break
+		}
+	}
+	return pid == ancestor
 }
 
 func newTermination(order Order, first int) *termination {
 	t := &termination{
 		first: first, serving: map[int]bool{}, signalled: map[int]bool{first: true},
 		ran: map[int]string{}, othersBy: time.Now().Add(order.HeadStart),
-		parents: map[int]int{},
+		parents: lineage{}, scripts: map[int]*script{}, patience: order.HeadStart / 10,
 	}
+	t.watch = watch{lineage: t.parents, reached: map[int]time.Time{}, terminator: map[int]int{}, passive: map[int]bool{}}
 	for _, pid := range serversProcesses() {
 		t.ran[pid], t.parents[pid] = waitOf(pid), parentOf(pid)
 	}
@@ -40,6 +60,7 @@ func newTermination(order Order, first int) *termination {
 			t.serving[pid] = true
 		}
 	}
+	t.watchScripts(order.Serving)
 	return t
 }
 
@@ -51,10 +72,15 @@ func (t *termination) advance(firstEnded bool) {
 		due = serving
 	}
 	for _, pid := range due {
-		if !t.signalled[pid] {
-			t.signalled[pid] = true
-			_ = unix.Kill(pid, unix.SIGTERM) // it may just have ended
-		}
+		t.signal(pid)
+	}
+	t.nudgeScripts()
+}
+
+func (t *termination) signal(pid int) {
+	if !t.signalled[pid] {
+		t.signalled[pid] = true
+		_ = unix.Kill(pid, unix.SIGTERM) // it may just have ended
 	}
 }
 
@@ -62,6 +88,9 @@ func (t *termination) isAbandoned(pid int, firstEnded bool) bool {
 	parent := parentOf(pid)
 	if parent == 1 {
 		return firstEnded || pid == t.first || t.hasLostASignalledAncestor(pid)
+	}
+	if parent != t.parents[pid] && t.hasLostASignalledAncestor(pid) {
+		return true // a launcher has adopted it
 	}
 	_, ran := t.ran[pid]
 	return ran && t.signalled[parent] && isShell(parent) && isInForeground(pid, parent) && t.isUnmoved(parent)
@@ -78,7 +107,14 @@ func (t *termination) hasLostASignalledAncestor(pid int) bool {
 }
 
 // isUnmoved reports whether a process that has been signalled waits where it did before. Until it has taken the signal it does not wait.
-func (t *termination) isUnmoved(pid int) bool { return t.ran[pid] != "" && waitOf(pid) == t.ran[pid] }
+func (t *termination) isUnmoved(pid int) bool {
+	return t.ran[pid] != "" && waitOf(pid) == t.ran[pid] && !awaitsItsTracer(pid)
+}
+
+func awaitsItsTracer(pid int) bool {
+	status, _ := readProc(pid, "status") // it may have ended
+	return bytes.Contains(status, []byte("\nState:\tt"))
+}
 
 // waitOf returns the stack pointer and the address of the system call that a process waits in, or "".
 func waitOf(pid int) string {

@@ -130,6 +130,9 @@ func init() {
 	}
 }
 
+// stopped is the low byte of the status of a thread that waits for its tracer.
+const stopped = 0x7f
+
 type exit struct {
 	pid    int
 	status unix.WaitStatus
@@ -234,6 +237,12 @@ func run(replies *json.Encoder) error {
 			default:
 			}
 		case e := <-exits:
+			if e.status&0xff == stopped {
+				if ending != nil { // or else a child has asked to be traced
+					ending.watch.resume(e.pid, e.status)
+				}
+				continue
+			}
 			if e.pid == serverPID {
 				server = &e
 			} else if e.pid == tool && e.status == 0 {
@@ -265,7 +274,7 @@ func report(usage Usage) {
 	}
 }
 
-// reap reports every process that ends. Orphans become the warden's children.
+// reap reports every process that ends, and every traced thread that stops. Orphans become the warden's children.
 func reap(exits chan<- exit, started <-chan struct{}) {
 	for {
 		var e exit
@@ -330,6 +339,9 @@ func start(order Order) (int, error) {
 	attr := &syscall.ProcAttr{Env: order.Env, Files: []uintptr{null.Fd(), OutputFD, OutputFD, AnchorFD}}
 	if order.Restores != 0 {
 		attr.Files = append(attr.Files, MemoryFD)
+		if order.Account.Capabilities() != 0 { // CRIU before 4.1 restores no ambient set, but passes its own on
+			attr.Sys = &syscall.SysProcAttr{AmbientCaps: []uintptr{badge()}}
+		}
 	}
 	if !order.Server {
 		return syscall.ForkExec(order.Argv[0], order.Argv, attr)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -26,6 +27,8 @@ type Client struct {
 	tenant tenant
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
+
+	unserved atomic.Int32 // calls that wait for a connection, or gave up before their turn
 
 	// looking keeps Held and the step GiveBack apart, since each would fail the other's look at a session. It comes before mu.
 	looking sync.RWMutex
@@ -46,6 +49,9 @@ func (p *Pools) Client(fn *manifest.Function, release string, warmup bool) *Clie
 	}
 	return c
 }
+
+// LackedConnection reports whether a call is waiting for a connection, or has waited in vain.
+func (c *Client) LackedConnection() bool { return c.unserved.Load() > 0 }
 
 // Close ends the open calls and takes back every session, without waiting for
 // the database.

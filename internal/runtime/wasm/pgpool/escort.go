@@ -13,9 +13,11 @@ import (
 )
 
 // An escort puts the node's own statements among a guest's, and keeps their answers from it. They leave in the same
-// write as the guest's, so they take no round trip, and run even if the node then freezes. They do two things.
+// write as the guest's, so they take no round trip, and run even if the node then freezes. They do three things.
 //
 // Each transaction gets the session's limits as it begins.
+//
+// A transaction whose guest is still reading does not count as idle.
 //
 // A pooler may give the server's session to another client whenever no transaction is open. So while a loan may
 // have left something there, an empty transaction of the node's, the hold, fills each gap between the guest's.
@@ -40,7 +42,8 @@ type escort struct {
 	began   bool // a BEGIN of the node's followed the last turn
 	held    bool // and began the hold; a forecast likewise
 	listens bool
-	owed    bool // the commit of a wrapped turn is due
+	owed    bool    // the commit of a wrapped turn is due
+	copying copying // of the outstanding turns
 
 	traces loanTraces
 
@@ -61,12 +64,23 @@ type reply int
 const (
 	toGuest    reply = iota
 	toWrapped        // the guest's, but for its ReadyForQuery
+	toNudged         // likewise, and a nudge supplies that
 	toCommit         // of a wrapped turn, which supplies that
 	toNode           // a Query
 	toHold           // likewise
 	toBaseline       // likewise
 	toRelease        // which ends with CloseComplete
 	toParse          // which ends with ParseComplete
+)
+
+// copying says what a Sync would meet. The server ignores one that comes while it takes a COPY.
+type copying int
+
+const (
+	noCopy  copying = iota
+	oneCopy         // alone, whose direction the server has yet to tell
+	copyOut         // that one is from the server
+	anyCopy
 )
 
 // mostPrepared bounds escort.prepared. Behind a pooler, a Bind in a later turn fails if its unnamed Parse was longer than longestParse.
@@ -185,7 +199,9 @@ func (e *escort) read(kind byte) {
 	case 'Q':
 		text := string(field(e.message, 0))
 		e.traces.read(e.session, text, whole)
-		e.turn, e.unnamed = append(e.turn, sqltext.Commands(text)...), nil
+		if e.turn, e.unnamed = append(e.turn, sqltext.Commands(text)...), nil; !whole {
+			e.copying = anyCopy
+		}
 	case 'P':
 		name, text := string(field(e.message, 0)), string(field(e.message[:min(len(e.message), maxMessageBytes)], 1))
 		e.traces.read(e.session, text, whole)
@@ -208,6 +224,11 @@ func (e *escort) read(kind byte) {
 
 func (e *escort) endTurn(out []byte) []byte {
 	turn := e.turn
+	if e.copying == noCopy && slices.Equal(turn, []sqltext.Command{sqltext.Copy}) && !e.awaitsTurn() {
+		e.copying = oneCopy
+	} else if e.copying != noCopy || slices.Contains(turn, sqltext.Copy) {
+		e.copying = anyCopy
+	}
 	if e.inTurn, e.turn = false, nil; e.wrapped {
 		e.replies = append(e.replies, toWrapped)
 		return out
@@ -244,6 +265,29 @@ func (e *escort) spareHolds() []byte {
 		return nil
 	}
 	return e.add(e.add(nil, query("BEGIN"), toNode), query("BEGIN"), toNode)
+}
+
+func (e *escort) awaitsTurn() bool {
+	return slices.Contains(e.replies, toGuest) || slices.Contains(e.replies, toWrapped)
+}
+
+// nudge returns a Sync, which only makes the server count a transaction's idle time anew, or nil if none is needed or can follow.
+func (e *escort) nudge() []byte {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	last := len(e.replies) - 1
+	switch {
+	case e.inTurn || e.out.InMessage():
+		return nil
+	case e.copying == noCopy && e.inTx:
+		e.replies = append(e.replies, toNode)
+	case e.copying == copyOut && (e.inTx || e.wrapped) && (e.replies[last] == toGuest || e.replies[last] == toWrapped) && !(e.in.InMessage() && e.kind == 'Z'):
+		// PgBouncer does not count this Sync, so the guest's turn must not end before it is answered.
+		e.replies = slices.Insert(e.replies, last, toNudged)
+	default:
+		return nil
+	}
+	return encode(&pgproto3.Sync{})
 }
 
 func (e *escort) mustLetGo() bool {
@@ -286,7 +330,7 @@ func (r reply) hides(kind byte) bool {
 	switch r {
 	case toGuest:
 		return false
-	case toWrapped:
+	case toWrapped, toNudged:
 		return kind == 'Z'
 	case toCommit:
 		return kind == 'C'
@@ -307,6 +351,8 @@ func (e *escort) arrived(kind, last byte) {
 		for len(e.replies) > 0 && (e.replies[0] == toRelease || e.replies[0] == toParse) {
 			e.replies = e.replies[1:]
 		}
+	case kind == 'H' && e.copying == oneCopy: // CopyOutResponse
+		e.copying = copyOut
 	case r == toHold && kind == 'D':
 		e.listens = true
 	case r == toBaseline && kind == 'D':
@@ -315,6 +361,9 @@ func (e *escort) arrived(kind, last byte) {
 		e.replies = e.replies[1:]
 	case kind == 'Z':
 		e.replies, e.owed = e.replies[1:], e.owed || r == toWrapped
+		if (r == toGuest || r == toWrapped) && !e.inTurn && !e.awaitsTurn() {
+			e.copying = noCopy
+		}
 		if r == toGuest && !e.inTurn && !slices.Contains(e.replies, toGuest) {
 			e.inTx, e.held = last != outsideTx, e.began && last == outsideTx
 		}

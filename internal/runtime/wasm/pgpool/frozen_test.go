@@ -2,8 +2,12 @@ package pgpool
 
 import (
 	"fmt"
+	"io"
+	"net"
+	"net/url"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -123,7 +127,8 @@ func unlocksAfterFreeze(t *testing.T, server *database.Server, address, half str
 	t.Cleanup(func() { node.Wait() })
 	becomes := func(want bool, patience time.Duration) bool {
 		locked := !want
-		for began := time.Now(); locked != want && time.Since(began) < patience; time.Sleep(20 * time.Millisecond) {
+		for began, late := time.Now(), false; locked != want && !late; time.Sleep(20 * time.Millisecond) {
+			late = time.Since(began) >= patience // an answer that was slow to come tells of an earlier time
 			if err := server.QueryRow(t.Context(), "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'seats'::regclass").Scan(&locked); err != nil {
 				t.Fatal(err)
 			}
@@ -133,10 +138,13 @@ func unlocksAfterFreeze(t *testing.T, server *database.Server, address, half str
 	if !becomes(true, time.Minute) {
 		t.Fatal("it took no lock")
 	}
-	unlocked := becomes(false, patience)
 	var status unix.WaitStatus
 	if _, err := unix.Wait4(node.Process.Pid, &status, unix.WUNTRACED, nil); !status.Stopped() {
 		t.Fatalf("the node has ended, which frees locks too: %v, %v", status, err)
+	}
+	unlocked := becomes(false, patience)
+	if pid, err := unix.Wait4(node.Process.Pid, &status, unix.WNOHANG|unix.WCONTINUED, nil); pid != 0 {
+		t.Fatalf("the node did not stay frozen: %v, %v", status, err)
 	}
 	return unlocked
 }
@@ -254,5 +262,120 @@ func TestBufferIsAsLargeAsBeforeOnceTheGuestHasCaughtUp(t *testing.T) {
 	w.read(time.Now().Add(-time.Second))
 	if w.control(func(fd int) { size, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) }); size < 1<<20 {
 		t.Errorf("it has %d bytes", size)
+	}
+}
+
+// The sockets' buffers take all of such a result at once, and from then on the server has nothing to do.
+const bufferedResult = "SELECT repeat('x', 999) FROM generate_series(1, 100)"
+
+// A slowConn takes about five seconds over a bufferedResult.
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:4000])
+	time.Sleep(time.Duration(n) * 50 * time.Microsecond)
+	return n, err
+}
+
+func TestTransactionThatIsStillReadingIsNotIdle(t *testing.T) {
+	server, address := startOverTCP(t)
+	var readers sync.WaitGroup
+	for _, address := range []string{address, server.Address} {
+		for _, text := range []string{bufferedResult, "COPY (" + bufferedResult + ") TO STDOUT"} {
+			l := lendAndSend(t, address, 3*time.Second)
+			l.conn = slowConn{l.conn}
+			guest := guestOf(t, l)
+			readers.Go(func() {
+				for _, step := range [][2]string{{"BEGIN", "BEGIN"}, {text, " 100"}, {"COMMIT", "COMMIT"}} {
+					results, err := guest.Exec(t.Context(), step[0]).ReadAll()
+					if err != nil || len(results) != 1 || !strings.HasSuffix(results[0].CommandTag.String(), step[1]) {
+						t.Errorf("reading %s from %s, %s had %d results: %v", text, address, step[0], len(results), err)
+						return
+					}
+				}
+			})
+		}
+	}
+	readers.Wait()
+}
+
+func TestServerEndsTheTransactionOfANodeThatFreezesAfterReadingSlowly(t *testing.T) {
+	server, address := startOverTCP(t)
+	l := lendAndSend(t, address, 3*time.Second, "BEGIN", bufferedResult)
+	l.conn = slowConn{l.conn}
+	for range 5 {
+		if _, err := l.receive(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !endsWithin(t, server, l, 30*time.Second) {
+		t.Error("it is still open")
+	}
+}
+
+// The server would ignore it, and the answer to a later statement would be taken for its own.
+func TestNoNudgeFollowsACopyThatMayBeToTheServer(t *testing.T) {
+	_, address := startOverTCP(t)
+	for _, text := range []string{"COPY seats FROM STDIN", "COPY seats TO STDOUT; COPY seats FROM STDIN"} {
+		l := lendAndSend(t, address, time.Hour, "BEGIN", text)
+		for l.escort.kind != 'G' {
+			if _, err := l.receive(); err != nil {
+				t.Fatal(err)
+			}
+			if l.escort.nudge() != nil {
+				t.Fatalf("one follows %s", text)
+			}
+		}
+	}
+}
+
+func TestBacklogOfAFewBytesDoesNotLimitEachLaterRead(t *testing.T) {
+	_, address := startOverTCP(t)
+	w := lendAndSend(t, address, time.Hour, largeResult).slot.session.window
+	w.pull(8)
+	for w.unread() < 2000 {
+		time.Sleep(time.Millisecond)
+	}
+	first, _ := w.Read(make([]byte, 1000))
+	if second, err := w.Read(make([]byte, 1000)); second != 1000 {
+		t.Errorf("two reads of a full socket gave %d and %d bytes: %v", first, second, err)
+	}
+}
+
+// relayed returns an address that leads to the same server through a plain proxy.
+func relayed(t *testing.T, address string) string {
+	target, _ := url.Parse(address)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", target.Host); err == nil {
+				go func() { io.Copy(far, near); far.Close() }()
+				go func() { io.Copy(near, far); near.Close() }()
+			}
+		}
+	}()
+	return strings.Replace(address, target.Host, listener.Addr().String(), 1) + "?sslmode=disable"
+}
+
+func TestSteadyReaderBehindAProxyDoesNotPassForAFrozenNode(t *testing.T) {
+	_, address := startOverTCP(t)
+	const limit = 3 * time.Second
+	bug, l := testenv.KnownBug(t, "J2080"), lendAndSend(t, relayed(t, address), limit, "BEGIN", largeResult)
+	for read, pauses := 0, 0; l.received.answered < 2; {
+		data, err := l.receive()
+		if err != nil && pauses == 0 {
+			t.Fatal(err)
+		} else if err != nil {
+			bug.Errorf("after %d bytes: %v", read, err)
+			return
+		}
+		if read += len(data); read > (pauses+1)*abi.MaxSessionBytes && pauses < 8 {
+			time.Sleep(limit / 4)
+			pauses++
+		}
 	}
 }

@@ -32,6 +32,7 @@ type loan struct {
 
 	sendMu    sync.Mutex
 	sent      sentStream
+	spoke     time.Time // when it last sent anything
 	receiveMu sync.Mutex
 	received  receivedStream
 	escort    *escort
@@ -60,6 +61,7 @@ func (l *loan) send(data []byte) error {
 	l.sendMu.Lock()
 	defer l.sendMu.Unlock()
 	l.sent.follow(data)
+	l.spoke = time.Now()
 	_, err := l.conn.Write(l.escort.outbound(data))
 	return err
 }
@@ -83,8 +85,25 @@ func (l *loan) receive() ([]byte, error) {
 			}
 		}
 		if len(data) > 0 {
+			l.showReading(began)
 			l.received.follow(data)
 			return bytes.Clone(data), nil
+		}
+	}
+}
+
+// showReading follows a read for the guest that began then. The server counts a transaction as idle
+// once its result has left, though the sockets' buffers may hold megabytes of it for the guest to read.
+func (l *loan) showReading(began time.Time) {
+	if !l.sendMu.TryLock() { // a write may be waiting for this reader
+		return
+	}
+	defer l.sendMu.Unlock()
+	// A nudge that has yet to reach the server will do. So none waits for room, and the buffers bound those outstanding.
+	if s := l.slot.session; s.limited && s.window != nil && began.Sub(l.spoke) > s.window.slow/4 && s.window.isSent() {
+		if nudge := l.escort.nudge(); nudge != nil {
+			l.spoke = began
+			_, _ = l.conn.Write(nudge) // if it fails, so does a later read, after the server's last words
 		}
 	}
 }

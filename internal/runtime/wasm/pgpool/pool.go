@@ -61,14 +61,17 @@ func (p *pool) borrow(ctx context.Context, c claim, limit time.Duration) (*slot,
 	defer time.AfterFunc(c.keepsFor, func() { p.change(func() {}) }).Stop()
 	wait, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	c.borrower.client.unserved.Add(1)
 	select {
 	case err := <-w.ready:
+		c.borrower.client.unserved.Add(-1)
 		return w.outcome(err)
 	case <-wait.Done():
 	}
 	p.change(func() {
 		p.waiters = slices.DeleteFunc(p.waiters, func(other *waiter) bool { return other == w })
 		if w.slot != nil {
+			c.borrower.client.unserved.Add(-1) // it has waited for the database, and not for its turn
 			w.slot.holder = borrower{}
 			go p.settle(w)
 		}

@@ -118,13 +118,16 @@ func TestIdleLimitIsNotLeftOnAPoolersSession(t *testing.T) {
 func lendPooled(t *testing.T, adjust func(*session)) (*pgconn.PgConn, *session) {
 	s := cleanSession(t, true)
 	adjust(s)
-	l := &loan{slot: &slot{session: s}, conn: trickle{s.Conn()}, escort: newEscort(s)}
+	return guestOf(t, &loan{slot: &slot{session: s}, conn: trickle{s.Conn()}, escort: newEscort(s)}), s
+}
+
+func guestOf(t *testing.T, l *loan) *pgconn.PgConn {
 	config, _ := pgconn.ParseConfig("")
-	guest, err := pgconn.Construct(&pgconn.HijackedConn{Conn: &loanConn{Conn: s.Conn(), loan: l}, Config: config, TxStatus: outsideTx})
+	guest, err := pgconn.Construct(&pgconn.HijackedConn{Conn: &loanConn{Conn: l.conn, loan: l}, Config: config, TxStatus: outsideTx})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return guest, s
+	return guest
 }
 
 type trickle struct{ net.Conn }

@@ -37,7 +37,9 @@ func (w *window) Read(into []byte) (int, error) {
 		return w.Conn.Read(into)
 	}
 	n, _ := w.backlog.Read(into)
-	if w.pull(min(n, w.unread())); w.backlog.Len() == 0 {
+	if w.backlog.Len() > 0 {
+		w.pull(min(n, w.unread()))
+	} else { // to refill so little would make every later read as short
 		w.backlog = bytes.Buffer{}
 	}
 	return n, nil
@@ -49,6 +51,17 @@ func (w *window) pull(n int) { _, _ = io.CopyN(&w.backlog, w.Conn, int64(n)) }
 func (w *window) unread() (n int) {
 	w.control(func(fd int) { n, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
 	return n
+}
+
+// isSent reports whether all that was written has been taken by the other side.
+func (w *window) isSent() (sent bool) {
+	if socket, err := w.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { // fails only when closed
+			queued, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+			sent = err == nil && queued == 0
+		})
+	}
+	return sent
 }
 
 // control ignores errors, as do its users. They come only from a closed socket, or a kernel that lacks an option.

@@ -10,6 +10,7 @@
 //	?later=URL   answers without waiting for the call, and sends that URL what it got, in the first function alone
 //	?plain=1     calls without the request's context
 //	?flush=1     sends the head at once, in the last function
+//	?flush=204   does so with that status, which is a whole answer
 //	?hang=1      sleeps for good
 //
 // AT_START, AT_END and EVERY_SECOND each hold such a query, for a call with no request.
@@ -112,6 +113,9 @@ func init() {
 	}
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.FormValue("flush") != "" && r.FormValue("to") == "" {
+			if r.FormValue("flush") == "204" {
+				w.WriteHeader(http.StatusNoContent)
+			}
 			w.(http.Flusher).Flush()
 		}
 		l := follow(r.Context(), r.URL.RawQuery, r.Header)

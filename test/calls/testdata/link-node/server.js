@@ -49,6 +49,7 @@ if (process.env.EVERY_SECOND) setInterval(() => follow(process.env.EVERY_SECOND,
 
 follow(process.env.AT_START, {}).then((AtStart) => {
   http.createServer(async (request, response) => {
+    if (request.url === '/download') return response.end(Buffer.alloc(3e6));
     const hangUp = new AbortController();
     response.on('close', () => response.writableEnded || hangUp.abort());
     const link = await follow(request.url.split('?')[1], request.headers, hangUp.signal);

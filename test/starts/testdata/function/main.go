@@ -35,6 +35,13 @@ func init() {
 	}
 	milliseconds, _ := strconv.Atoi(os.Getenv("START_MS"))
 	time.Sleep(time.Duration(milliseconds) * time.Millisecond)
+	if os.Getenv("LOGS_IN") != "" {
+		sdk.AfterClone(func() {
+			if key, _ := sdk.Secret("key"); string(key) == "invalid" {
+				panic("the login failed")
+			}
+		})
+	}
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, os.Getenv("CODE"), " ", cents) }))
 }
 

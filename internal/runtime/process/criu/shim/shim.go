@@ -9,7 +9,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
+
+	"golang.org/x/sys/unix"
 )
 
 // The suffix keeps cgo from building the source into forktree itself.
@@ -17,18 +18,35 @@ import (
 //go:embed shim.c.txt
 var source []byte
 
-// Build compiles the library with this machine's C compiler.
+// Build compiles the library with this machine's C compiler. It needs root, and no room on any disk.
 func Build(ctx context.Context) ([]byte, error) {
-	scratch, err := os.MkdirTemp("", "forktree-shim-")
+	scratch, err := memoryFolder()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("make a folder in memory: %w", err)
 	}
-	defer os.RemoveAll(scratch)
-	library := filepath.Join(scratch, "shim.so")
-	cmd := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-O1", "-Wl,-z,now", "-o", library, "-x", "c", "-", "-ldl")
-	cmd.Stdin = bytes.NewReader(source)
+	defer scratch.Close()
+	const inherited = "/proc/self/fd/3"
+	cmd := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-O1", "-Wl,-z,now", "-o", inherited+"/shim.so", "-x", "c", "-", "-ldl")
+	cmd.Stdin, cmd.ExtraFiles, cmd.Env = bytes.NewReader(source), []*os.File{scratch}, append(os.Environ(), "TMPDIR="+inherited)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%w %s", err, bytes.TrimSpace(output))
 	}
-	return os.ReadFile(library)
+	return os.ReadFile(fmt.Sprintf("/proc/self/fd/%d/shim.so", scratch.Fd()))
+}
+
+// memoryFolder returns the root of a tmpfs that is mounted nowhere, and goes when it is closed.
+func memoryFolder() (*os.File, error) {
+	config, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(config)
+	if err := unix.FsconfigCreate(config); err != nil {
+		return nil, err
+	}
+	root, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(root), "scratch"), nil
 }

@@ -2,6 +2,7 @@
 //
 // START is a statement that it runs on a Conn, which it keeps. CACHE makes it the cache in cache.go,
 // RECIPES the shop in recipes.go, WRAPPED useWrappedConn, TENANTS actAsBuyer, and AGED newAged.
+// HOOK is like START, in each instance's hook.
 package main
 
 import (
@@ -55,15 +56,22 @@ func newAged() http.HandlerFunc {
 	}
 }
 
+func runOnAKeptConn(text string) {
+	conn, err := db.Conn(context.Background())
+	if err == nil {
+		_, err = conn.ExecContext(context.Background(), text)
+	}
+	if err != nil {
+		panic(err)
+	}
+}
+
 func init() {
 	if text := os.Getenv("START"); text != "" {
-		conn, err := db.Conn(context.Background())
-		if err == nil {
-			_, err = conn.ExecContext(context.Background(), text)
-		}
-		if err != nil {
-			panic(err)
-		}
+		runOnAKeptConn(text)
+	}
+	if text := os.Getenv("HOOK"); text != "" {
+		sdk.AfterClone(func() { runOnAKeptConn(text) })
 	}
 	if os.Getenv("RECIPES") != "" {
 		sdk.Handle(newShop())

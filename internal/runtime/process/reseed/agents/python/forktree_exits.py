@@ -34,7 +34,9 @@ def _raise_in(frame, error):
 def _keep_exits():
     """Python runs a signal's handler wherever the main thread is. In a finalizer or a weak
     reference's callback it ignores what the handler raises, even sys.exit, and the server runs on."""
-    report, here = sys.unraisablehook, sys._getframe
+    report, here = getattr(sys, "unraisablehook", None) or sys.__unraisablehook__, sys._getframe
+    if getattr(report, "_forktree", False):
+        return
 
     def hook(ignored):
         interrupted = here().f_back
@@ -43,8 +45,39 @@ def _keep_exits():
         else:
             report(ignored)
 
-    sys.unraisablehook = hook
+    hook._forktree, sys.unraisablehook = True, hook
+
+
+def _guard_handlers():
+    """A program may replace the hook. So it is put back in front as a handler of SIGTERM raises, and the program sees its own handlers."""
+    import _signal
+
+    install, installed = _signal.signal, _signal.getsignal
+
+    class Guard:
+        def __init__(self, handler):
+            self.handler = handler
+
+        def __call__(self, number, frame):
+            try:
+                return self.handler(number, frame)
+            except BaseException:
+                _keep_exits()
+                raise
+
+    def bare(handler):
+        return handler.handler if type(handler) is Guard else handler
+
+    def signal(number, handler):
+        return bare(install(number, Guard(handler) if number == _SIGTERM and callable(handler) else handler))
+
+    def getsignal(number):
+        return bare(installed(number))
+
+    signal.__doc__, getsignal.__doc__ = install.__doc__, installed.__doc__
+    _signal.signal, _signal.getsignal = signal, getsignal
 
 
 if hasattr(sys, "unraisablehook"):  # since 3.8
     _keep_exits()
+    _guard_handlers()
