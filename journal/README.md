@@ -2,7 +2,7 @@
 
 The journal says what was tried, and why things are as they are. Its pages are history, so they may name tests, files and checks
 that have since been deleted. A figure is that of the commit and the test bed that its page names.
-[docs/performance.md](../docs/performance.md) has the present ones.
+[docs/performance.md](../docs/performance.md) has the present ones. The developers, testers and readers that the pages mention were models.
 
 | Folder | Holds |
 |---|---|

@@ -807,3 +807,82 @@ Models found these at a219218a, each testing one part from outside.
 - [J1934](bug-j1934-redirected-input-keeps-sigterm-away.md): a script's trap keeps SIGTERM from a server whose input is redirected, or that a second script starts
 - [J1935](bug-j1935-steady-reader-is-ended.md): a transaction that reads its rows steadily is ended as idle
 - [J1940](bug-j1940-rollback-sent-a-whole-image.md): a rollback sent a node the whole image
+- [J2040](bug-j2040-rollback-of-clones-with-a-changed-secret-file.md): a rollback stops a cloned server if the older code's hook fails with the present value under `secrets`
+- [J2041](bug-j2041-drain-after-a-secret-file-is-deleted.md): `status` and `node drain` overlook a deleted entry under `secrets`, and the drain stops the function
+- [J2042](bug-j2042-no-token-during-the-upgrade.md): during the upgrade from 0.3, an upgraded node refuses `token create`, for a reason that is untrue
+- [J2043](bug-j2043-stop-signal-under-a-script.md): a server under an image's start script gets SIGTERM in place of the image's StopSignal
+- [J2044](bug-j2044-past-a-max-age-that-it-lacks.md): after a rotation, `revisions` says that a revision with no `max_age` is past it
+- [J2000](bug-j2000-restart-on-a-full-disk-runs-no-clone.md): a node that restarts on a full disk runs no cloned server
+- [J2001](bug-j2001-hold-outlives-a-delete.md): a `scale` on a cut-off node outlives a later `delete`, and holds the next function of that name
+- [J2002](bug-j2002-drain-gives-rights-to-a-node-without-etcd.md): a drain gives its rights to a neighbour that has lost etcd, and a function stops
+- [J2003](bug-j2003-drain-with-no-fit-successor.md): `node drain` ends a function's last instances though no other node can run it
+- [J2045](bug-j2045-rollback-through-an-unfit-node.md): a rollback through a node that cannot run the server skips the trial, and stops the function
+- [J2046](bug-j2046-no-rotation-once-the-taker-is-retired.md): once the node that deployed a server is retired, its rotation never comes if the two holders cannot run it
+- [J2047](bug-j2047-ready-though-every-start-fails.md): `/readyz` passes on nodes that refuse every buyer because all starts fail
+- [J2048](bug-j2048-old-nodes-publish-during-the-upgrade.md): nodes of 0.3 publish during the upgrade, though the changelog says that nothing is published
+- [J2049](bug-j2049-lone-voters-full-disk.md): a lone voter's full disk keeps the cluster from starting, though the changelog says that none does
+- [J2020](bug-j2020-cancelled-requests-block-their-connection.md): cancelled requests keep their places on an HTTP/2 connection, and a purchase waits for their timeout
+- [J2021](bug-j2021-large-result-comes-eight-bytes-at-a-time.md): a large result that is read at full speed drops to 8 bytes a call, and takes minutes
+- [J2022](bug-j2022-burst-resets-purchases-that-ran.md): in a burst, HTTP/2 purchases that have run are reset, though their clients read at once
+- [J2023](bug-j2023-request-waits-behind-a-whole-answer.md): a request waits behind a handler that has sent all of its answer
+- [J2024](bug-j2024-steady-http2-reader-loses-its-answers.md): a client that reads steadily on a slow link loses nearly all its answers, if it asks for them at once in HTTP/2
+- [J2025](bug-j2025-refused-uploads-trailer-fails-a-purchase.md): a refused upload's trailer gives another client's purchase a 502, behind a Go h2c server
+- [J2026](bug-j2026-cancelled-request-lets-a-stop-cut-an-answer.md): a node's orderly stop cuts a slow HTTP/2 client's answer, if that client has cancelled another request
+- [J2080](bug-j2080-slow-reader-of-a-large-result.md): a transaction that reads a large result slowly loses its connection
+- [J2120](bug-j2120-stop-signal-kills-a-server-under-a-script.md): a server under an image's script dies of the base image's StopSignal, and loses its confirmed orders
+- [J2121](bug-j2121-second-sigterm-behind-a-proxy.md): an application behind nginx gets a second SIGTERM at half of `grace`, and loses its confirmed orders
+- [J2122](bug-j2122-clone-is-told-its-child-does-not-exist.md): in a cloned image with a `User`, `access` says that a running child's `/proc/PID` does not exist
+- [J2123](bug-j2123-server-is-stopped-before-its-worker.md): a script that stops its worker first has its server stopped under it, and confirmed orders are lost
+- [J2124](bug-j2124-two-sigterms-after-a-relay-that-exits.md): after a trap that passes SIGTERM on and exits, an application behind nginx gets a second, and loses its confirmed orders
+- [J2125](bug-j2125-node-without-the-badge-clones-no-image-with-a-user.md): a node that lacks `CAP_SYS_PACCT` cannot clone an image with a `User`, and does not say why
+- [J2130](bug-j2130-restarted-node-takes-every-permit.md): a restarted node takes all of the fleet's connection permits, and uses none
+- [J2131](bug-j2131-jetty-takes-settings-for-a-flood.md): Jetty takes the SETTINGS after each trailer for a flood, and uploads get 502
+- [J2132](bug-j2132-stop-cancels-a-handler-that-has-answered.md): a SIGTERM to the entry node cancels a handler that has sent its whole answer
+- [J2140](bug-j2140-loan-waits-for-a-long-request.md): a callee's loan waits for one long request, while other sites are idle
+- [J2141](bug-j2141-rollback-refused-at-a-connection-limit.md): at a full connection limit, a rollback's trial clone is refused, and so is the rollback
+- [J2142](bug-j2142-chain-of-callees-starves.md): a callee's callee gets no place, if its caller's site has no other
+- [J2143](bug-j2143-stop-kills-a-rollbacks-trial-clone.md): a node that stops just after a rollback kills the trial clone in its grace
+- [J2144](bug-j2144-no-loan-while-the-callee-ends.md): no site lends a callee a place while its last instance is ending in another
+- [J2145](bug-j2145-rollback-refused-at-the-hosts-own-limit.md): a clone's rollback is refused when its database has no connection to spare
+- [J2146](bug-j2146-release-gives-a-callee-more-places.md): after a release of its caller, a callee keeps a place of the min in several sites
+- [J2150](bug-j2150-trap-in-the-background-looks-put-off.md): a trap that runs its stop routine in the background has its server stopped under it, and confirmed orders are lost
+- [J2151](bug-j2151-tracing-slows-a-stopping-server.md): tracing slows a stopping server that starts threads, so it is killed before it has saved its orders
+- [J2160](bug-j2160-loan-visits-every-site.md): if a caller takes over 5 s to exit, its callee's loan visits every site before any buyer is served
+- [J2161](bug-j2161-loan-retires-all-but-one-of-a-min.md): a loan that passes on retires all but one instance of a `min`
+- [J2162](bug-j2162-untried-rollback-at-a-connection-limit.md): at a full connection limit, a rollback goes untried to clones that cannot start, and the function stops
+- [J2163](bug-j2163-rollback-waits-for-its-trials-grace.md): after a rotation, a rollback changes nothing until its trial clone's grace is over
+- [J2060](bug-j2060-loan-waits-in-two-busy-sites.md): a callee's loan waits for long requests in two sites, while a third is idle
+- [J2170](bug-j2170-client-that-left-keeps-an-instance-in-use.md): a client that has closed its connection keeps a Go instance in use
+- [J2171](bug-j2171-stop-has-the-client-cancel-its-handler.md): a stop has the client close its connection, which cancels a handler that has answered
+- [J2172](bug-j2172-short-drain-timeout-kills-a-trial-clone.md): a short drain timeout kills a rollback's trial clone within its grace
+- [J2180](bug-j2180-race-detector-stalls-the-depots-tests.md): on a busy host, the race detector stalls the depot's tests
+- [J2220](bug-j2220-quick-close-cancels-an-answered-handler.md): at a drain, a client that closes at once now and then cancels a handler that has answered
+- [J2221](bug-j2221-stop-cancels-a-callee-that-has-answered.md): a SIGTERM to a caller's node cancels a callee that has sent its whole answer
+- [J2240](bug-j2240-go-functions-rollback-is-not-tried.md): a rollback stops a Go function whose older code cannot start with a secret's present value
+- [J2241](bug-j2241-rollback-to-a-sealed-secret.md): after a new join token, a rollback to a revision whose secret no longer opens stops the function
+- [J2242](bug-j2242-clone-with-no-hook-is-not-tried.md): a rollback stops a cloned server with no hook, if the older code's sample fails with a secret's present value
+- [J2243](bug-j2243-canarys-rollback-is-not-tried.md): the rollback of a canary stops a server whose main revision cannot start with a secret's present value
+- [J2244](bug-j2244-rollback-during-the-upgrade-after-a-failed-rotation.md): during the upgrade, a rollback after a failed rotation stops the function
+- [J2245](bug-j2245-return-to-a-former-secret-waits-for-the-taker.md): after a failed rotation, a rollback stops the function for 80 s if the node that took the deploy has lost etcd
+- [J2222](bug-j2222-stop-with-no-successor-cuts-a-download.md): a stop with no successor cuts a download after 2 s, if any function has `calls` or `connection_limits`
+- [J2300](bug-j2300-stalled-node-resets-requests-as-it-stops.md): a node that is held up as it stops resets requests that reached it in time
+- [J2200](bug-j2200-rollback-of-a-split-starts-with-a-former-secret.md): a rollback that ends a split starts replicas with the former secret
+- [J2201](bug-j2201-higher-priority-takes-a-min-through-its-loans.md): a higher priority takes a caller's `min`, one loan to its callee at a time
+- [J2260](bug-j2260-members-miss-the-race-detectors-options.md): etcd's process misses the race detector's options
+- [J2261](bug-j2261-restarted-member-calls-a-sound-disk-damaged.md): a restarted member calls a sound database damaged
+- [J2262](bug-j2262-segment-size-is-set-while-an-etcd-reads-it.md): the size of log segments is set while another etcd reads it
+- [J2280](bug-j2280-rollback-goes-untried-if-etcd-stalls.md): a rollback goes untried if etcd stalls for 2 s as it begins
+- [J2301](bug-j2301-signal-to-the-node-kills-a-clone.md): on busy cores, a signal within the node now and then kills a cloned server
+- [J2320](bug-j2320-status-misses-an-overload-with-stranded-rights.md): `status` named nothing while too few rights lost a third of the buyers
+- [J2321](bug-j2321-recalled-rights-wait-for-streams.md): a right that was taken from an instance with streams served nobody for `stream_grace`
+- [J2322](bug-j2322-status-misses-a-shortage-that-comes-and-goes.md): `status` names no claim that is met now and then
+- [J2323](bug-j2323-chain-with-no-spare-right-loses-buyers-in-bursts.md): a chain with no right to spare loses a few buyers in a burst
+- [J2324](bug-j2324-minimum-at-its-quota-stays-one-short.md): a minimum that needs every right stays one short in a full fleet
+- [J2340](bug-j2340-rollback-refused-at-the-nodes-own-pool.md): a Go function's rollback is refused while the bad revision keeps the node's database connections busy
+- [J2341](bug-j2341-rollback-refused-for-a-secret-that-is-not-read.md): after a new join token, a rollback is refused to a revision that would start well
+- [J2360](bug-j2360-stop-waits-for-an-ended-callers-websocket.md): a stop waits its whole time for the WebSocket of a caller that has ended
+- [J2381](bug-j2381-one-stream-keeps-rights-on-a-slow-node.md): one event stream keeps a full quota's rights on a slow node
+- [J2382](bug-j2382-callee-keeps-a-named-node-from-a-higher-priority.md): a callee with no `min` keeps a named node from a higher priority, beside an empty node
+- [J2400](bug-j2400-rollback-untried-if-the-database-is-silent.md): a rollback goes ahead though its trial failed, if the database's new address does not answer
+- [J2401](bug-j2401-callee-is-ended-for-a-place-that-is-then-taken.md): a min's callee is ended to move to a free place, which the same request then takes
+- [J2420](bug-j2420-rollback-untried-while-sessions-are-prepared.md): J2400 remains on a node that has no session left of the older revision

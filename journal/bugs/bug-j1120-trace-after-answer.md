@@ -10,10 +10,20 @@ request is open or its instance has no buyers.
 
 **Cause.** A trace says which request began the work, and not which order the work has in hand.
 
-**Why no rule of the node's can be right.** Take a handler that puts its order in a shared queue, answers, and then settles the queue's
-oldest order under its own context. Give it one rehearsed request. If the queue was empty, its call is for the rehearsed order, and must
-be marked. If a real order was waiting, it must not be. The instance's requests, the call's header and its time are the same in both runs.
-Only the program's own data differ, and the node cannot read meaning into those. So any rule is wrong in one of them.
+**Why no rule of the node's can be right.** Take a handler that puts its order in a shared queue, and then settles the queue's oldest order under its own context.
+Give it one rehearsed request. If the queue was empty, its call is for the rehearsed order, and must be marked. If a real order was waiting, it must not be.
+The real order may have come from another system, and the queue is in a database behind TLS. The call may say only "charge order 17" in both runs, since the shop
+numbers its orders. So every node has seen the same requests, and sees the same call at the same time. Only the program's own data differ, and any rule is wrong in one run.
+
+Each case that is open is this pair of runs, with the call at another moment:
+
+| The call comes | The node says | It is wrong if | To say the other would |
+|---|---|---|---|
+| while the rehearsed request is open | rehearsed | a real order was waiting | charge every rehearsed order of a shop that calls from its handler |
+| after the answer, in an instance with no buyers | rehearsed | a real order was waiting | charge every rehearsed order that a quiet shop settles after its answer |
+| after the answer, beside buyers or over a minute after the rehearsal | maybe | the queue was empty | skip real charges for as long as a loop lives |
+
+To count the buyers of all instances, and not of one, only moves runs from the second row to the third. To refuse a rehearsal beside buyers leaves the first two rows, and buyers may come once it has begun.
 
 | Way | Fault |
 |---|---|

@@ -1,6 +1,6 @@
 # J1547: after the upgrade, replicas whose start always fails an optional call never get a new secret
 
-Open. Found at 675cce2a by a model testing the operator's tools from outside.
+Found at 675cce2a by a model testing the operator's tools from outside.
 
 **How it showed.** On three nodes of a219218a, deploy a server with `secret_env` that tries an allowed host at start-up, is refused,
 and carries on. Upgrade node by node, and set the secret. After 45 s it still answers with the former value, and the event says that
@@ -11,12 +11,17 @@ deploy, the value changes.
 (`docs/cloning.md`).
 
 **Cause.** A revision of 0.3 has no `Start.Reads`. The fix of J1322 excuses odd statuses then, but not a failed connection.
-Deploying again, as the changelog asks, ends it.
 
-**Why it stays.** Nothing that 0.3 stored tells a call that always failed from a host that is down today, and excusing it would bring
-[M1](bug-m1-rotation-during-an-outage.md) back for every upgraded server. A second start with the former secret fails in both cases.
-So the running instances stay, and one `forktree snapshot` or deploy sets the standard.
-`TestReplicasWithNoRecordMayDoWithoutAHostThatTheyNeverReached` is an expected failure.
+**What would not do.** Nothing that 0.3 stored tells a call that always failed from a host that is down today, and excusing it would
+bring [M1](bug-m1-rotation-during-an-outage.md) back for every upgraded server. A second start with the former secret fails in both cases.
 
-**Not tried.** The upgrade restarts every replica, so the new nodes could record those starts. If no running replica has reached the host,
-a rotation takes no data from any. The publisher would have to ask every node, for which there is no message.
+**Fix.** The upgrade restarts every replica, so each node sums up those starts (`reads.History`). If a rotation of such a revision
+meets an outage, the publisher asks every node (`ReplicaReads`), and judges the start against the sum. A failure that replicas had
+is allowed, unless any of them got an answer from that host. A call that was still open when a replica became ready counts as
+answered, and the failures of a start with a newer secret are not allowed.
+
+**Limits.** The rotation is refused as before while a node is silent, if no replica has started since the upgrade, or if the failed
+call is not over by the time the replica is ready. `forktree snapshot` or a deploy then sets the standard.
+
+**Tests.** `TestUpgradedReplicasGetANewSecretUnlessTheyWouldLoseTheirData`, on nodes of 0.3.
+`TestReplicasWithNoRecordMayDoWithoutAHostThatTheyNeverReached` and `TestReplicasSetAStandardOnlyIfEveryNodeTellsOfItsOwn`.

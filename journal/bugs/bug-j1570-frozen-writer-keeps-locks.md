@@ -16,3 +16,7 @@ its advisory locks too if its node is away for that long.
 
 Open where the probes do not reach the node, which is behind a pooler or a proxy and over a Unix socket, and for the freeze of a node that may not use BPF. The only other timer
 that PostgreSQL 15 runs there is `statement_timeout`, which would also end every sound import that takes longer. `TestServerEndsTheCopyOfAFrozenNodeOverAUnixSocket` is the expected failure.
+
+**The test's margin.** The lock goes 2 s after the freeze, or 3 s if the first probe still gets in, and the test allows 4 s. In 30 runs on a machine with a load of 98 it took 2.0 to 2.1 s.
+But the test counted from the lock, and believed a look that had begun before the 4 s were over. So a stall of a second before the freeze, or in that look, could have failed it.
+It now counts the same 4 s from the freeze, and its last look begins after them.

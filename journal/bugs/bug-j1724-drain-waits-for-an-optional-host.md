@@ -8,6 +8,11 @@ ends, and another node serves. `node stop` is the way round.
 
 **Cause.** Since e5c7d43e, `drain.unreachableHost` takes every host that answered the revision's start for one that a start needs.
 
-**Why it stays.** Only a start tells a needed host from an optional one, and there is no right for it. A drain that waits and says
-why is better than [a function with no instance](bug-j1580-drain-ends-the-only-rights-instance.md).
+**Tried.** Where a host took no connection, the drain had one trial replica started, as a rollback does, and went on if that became
+ready. The test's drain then ended. But its server had answered "first 5000" before, and answered "first nothing" after: it starts
+without the host, and so without its prices. The drain had replaced the only instance that had the data. The change was dropped.
+
+**Why it stays.** A start does not tell a host that is only told something from one whose data the server does without, which is J1880.
+A drain that waits and says why costs time. One that goes on can cost the data, or leave
+[a function with no instance](bug-j1580-drain-ends-the-only-rights-instance.md).
 `TestDrainAtAFullQuotaDoesNotWaitForAnOptionalHost` is an expected failure.

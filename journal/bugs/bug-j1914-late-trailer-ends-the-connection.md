@@ -12,7 +12,10 @@ GOAWAY with PROTOCOL_ERROR, and the purchase no answer. Without trailers it gets
 closed stream, which RFC 9113, section 5.1, says to discard. `processHeaders` of net/http takes it for a new stream with too low an id,
 and ends the connection. `h2Rewriter` passes it on.
 
-**Fix.** The rewriter remembers the last 250 streams that were reset, and drops their trailers. It learns of a reset as that is written,
-so a trailer that arrives between net/http's decision and its write still ends the connection. That gap was a whole round trip.
+**First fix.** The rewriter remembered the streams that were reset, and dropped their trailers. It learnt of a reset as that was written,
+so a trailer that arrived between net/http's decision and its write still ended the connection.
 
-**Test.** `TestTrailerThatCrossesAResetLeavesItsConnectionOpen`.
+**Fix.** net/http no longer sees a trailer. The rewriter keeps it for the handler, and passes on an empty DATA frame that ends the stream. For a stream that
+has been reset, that costs one more reset at most. The rewriter knows up to 500 uploads of a connection, twice what a client may open, and resets any more.
+
+**Tests.** `TestTrailerThatCrossesAResetLeavesItsConnectionOpen`, and for the race `TestTrailerThatComesBeforeItsResetIsWrittenLeavesItsConnectionOpen`.

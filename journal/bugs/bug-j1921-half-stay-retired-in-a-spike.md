@@ -28,4 +28,4 @@ Instances now go ahead only where a new stream begins in the release's first 5 s
 (`TestReleaseKeepsInstancesInServiceIfNoNewStreamsCome`). With streams that keep coming, a surge still finds only half. Cutting them would
 bring J1507 back. Reinstating the old instances was not tried.
 
-**Final fix.** J1507's fix (8bc67be7, 03856b18) is undone, with its tests. This case has no test of its own.
+**Final fix.** J1507's fix (8bc67be7, 03856b18) is undone. `TestReleaseKeepsInstancesInServiceIfNoNewStreamsCome` guards the case of the steps above.

@@ -21,3 +21,4 @@ Each node's last old instance is retired as `Ahead` with young streams. `Outgoin
 `holdsUpRelease` spares it because the fleet has spare rights, and never asks whether any node has room for them.
 
 **Final fix.** J1507's fix (8bc67be7, 03856b18) is undone, with its tests. This case has no test of its own.
+The steps were run again afterwards: six were ready, and all 378 buyers were answered.

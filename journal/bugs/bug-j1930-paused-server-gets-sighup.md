@@ -9,4 +9,6 @@ After `forktree delete`, 20 of 20 are lost. Without the trap, none is. A server 
 **Cause.** With that trap bash catches SIGTERM, so the warden stops the server. Bash then exits. tini had given it a process group of its own, which is now
 orphaned and has a stopped member. The kernel sends such a group SIGHUP.
 
-**Fix.** J1826's fix is undone. This case has no test of its own.
+**Fix.** That fix is undone, and the later one of [J1826](bug-j1826-no-sigterm-under-a-launcher-and-a-trap.md) stops no process.
+
+**Test.** `TestProcessesThatAServerStillNeedsOutlastItsStartScript`, "under a leader and a trap on EXIT".

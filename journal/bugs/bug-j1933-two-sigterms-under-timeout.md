@@ -9,4 +9,6 @@ After `forktree delete`, 20 of 20 were lost in 3 of 7 runs, and in none of 6 at 
 **Cause.** The warden counts on the kernel to merge its signal with the launcher's while the server is stopped. But `timeout` sends its group SIGCONT after SIGTERM,
 so the server may have taken the first by then. A signal of another number is never merged.
 
-**Fix.** J1826's fix is undone. This case has no test of its own.
+**Fix.** That fix is undone. The later one of [J1826](bug-j1826-no-sigterm-under-a-launcher-and-a-trap.md) sees the launcher's signal, and sends none.
+
+**Test.** `TestProcessesThatAServerStillNeedsOutlastItsStartScript`, "under a group's signal and a trap".

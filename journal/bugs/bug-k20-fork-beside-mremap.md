@@ -29,6 +29,7 @@ requests failed, against 9 and 12 before.
 **Cost.** An `mremap` that grows copies under 512 KiB of its neighbour, once.
 
 **What is left.** By reading: an unmap, a move into the hole and a fork, all between one held call and its event. And a removal that
-could not be marked first, as in J340. To order those exactly, `fork` or `munmap` would have to be held too. A signal then fails
-them with `EINTR`, which shells and allocators do not expect. Giving clones their whole memory after a first kill was not built: it
+could not be marked first, as in J340. To order those exactly, `fork` or `munmap` would have to be held too. That was tried for `munmap`:
+it was held, and its pages handed over first. The fuzzer then lost 2 of 900 clones, against 4 of 800 beside it, so kills did not end. And with a signal each millisecond,
+1,631 of 20,000 calls of `munmap` failed, against none, and took 3.3 s in place of 0.2 s. Allocators expect no such failure, so it was not kept, and `fork` was not held. Giving clones their whole memory after a first kill was not built: it
 does not save that clone, and costs all sharing.

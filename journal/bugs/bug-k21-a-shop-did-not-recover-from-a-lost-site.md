@@ -32,7 +32,8 @@ and 151. About 100 of those were in flight on the dead site.
 **Not shown.** The 32 machines were not run again. Their calls also took longer than the quotas supposed, which no
 placement of rights makes up for.
 
-**Not shown on real processes.** On three cores that were 82% to 94% busy, seeds 1 to 5 of `lost-site-chain-6` lost 0.81%, 4.65%, 0.32%, 0% and
+**On real processes.** At c494f3b6, with six cores for each, seeds 1 to 5 of `lost-site-chain-6` lost nothing. a219218a passes that scenario too,
+so it does not tell the fix from the fault. On three cores that were 82% to 94% busy, seeds 1 to 5 of `lost-site-chain-6` lost 0.81%, 4.65%, 0.32%, 0% and
 0%. Seed 2 lost 1.76% in a second run. A comparison with the old code timed out, and the 32 machines were not run again.
 
 **Streams.** A recall cuts none within its grace: the right moves only after that (`TestRecallOfRightsWaitsForTheGraceOfStreams`).

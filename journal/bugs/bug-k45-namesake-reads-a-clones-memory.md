@@ -8,7 +8,7 @@
 
 **Fix.** As a node unpacks such a checkpoint, it gives each thread a saved group that nobody has. `getgid` and `getegid` are unchanged, and
 no capability is needed. The snapshot is unchanged too, so revisions of earlier releases are covered.
-[J1600](bug-j1600-namesake-reads-what-a-clone-runs.md) is what is left.
+[J1600](bug-j1600-namesake-reads-what-a-clone-runs.md) was left, and its fix has replaced the saved group.
 
 **Test.** `TestMachinesUserWithTheImagesNumberReadsNoClonesMemory`.
 

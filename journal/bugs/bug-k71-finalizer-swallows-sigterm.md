@@ -29,5 +29,17 @@ agent, mounted over every Python's in `/usr`, `/usr/local` and `/opt`. A virtual
 
 **Cost.** A replica's start lists those folders, and Python compiles that one module afresh. A replica cannot replace the file.
 
-Open for a program that sets its own hook, for Python before 3.8, which has none, and for a Python elsewhere that a replica's script starts.
-`TestSIGTERMWithinAFinalizerEndsAPythonServerWithItsOwnHook` is the expected failure. Nothing was built for those.
+## A program's own hook
+
+The agent now stands between Python and a handler of SIGTERM, and puts its hook back in front as that handler raises. `signal` and `getsignal` still return the
+program's handlers. An audit hook was rejected, since it would run at each `id` and `open`. So was a subclass for `sys`, since much code takes `type(sys)` for the type of modules.
+
+**Tests.** `TestSIGTERMWithinAFinalizerEndsAPythonServerWithItsOwnHook`, whose two cases failed before, and `TestPythonServerSeesItsOwnHandlerOfSIGTERM`.
+Outside a node, the agent was also run under each Python from 3.8 to 3.13.
+
+**Cost.** A traceback from such a handler has a line or two more.
+
+## What is left
+
+Open for Python before 3.8, which has no hook, and for a Python elsewhere that a replica's script starts. The one way in that does not depend on where
+Python lies is its environment. That was built, and undone because it broke scripts (J1363, above). `TestSIGTERMWithinAFinalizerEndsAPythonFromElsewhere` is the expected failure.

@@ -17,4 +17,4 @@ instances, and they cannot take that room back.
 **A caller's `min` or window** that filled all room still lost every checkout, for good. Two promises met there: a `min` keeps its ready
 instances, and a call gets its callee started. Taking one was first built and withdrawn for the former. But those instances could answer nothing,
 so a callee that runs nowhere, and has no other way to a place in any site, now borrows one of them. The caller keeps one at least.
-`TestCalleeRunsThoughItsCallersMinFillsTheRoom` shows it. The `min` is then short by one for each callee and site at most, which `status` reports.
+`TestCalleeRunsThoughItsCallersMinFillsTheRoom` shows it. The `min` is then short by one for each callee at most, which `status` reports.

@@ -2,7 +2,8 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
-- [cost-of-fixes-after-0.3](cost-of-fixes-after-0.3.md): the on-sale in Go and Node.js, in turn with 0.3
+- [caveats-after-0.3](caveats-after-0.3.md): which of 0.3's caveats were removed, and why the others stay
+- [cost-of-fixes-after-0.3](cost-of-fixes-after-0.3.md): the on-sale in three languages and a burst, in turn with 0.3
 - [changed-tests-after-0.3](changed-tests-after-0.3.md): what the tests that changed with the fixes no longer catch
 - [promise-checks-after-0.3](promise-checks-after-0.3.md): the promises under cuts, drains and tokens' ends
 - [hunt-programs-after-0.3](hunt-programs-after-0.3.md): what held of poolers, hooks, layers and streams

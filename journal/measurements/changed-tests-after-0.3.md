@@ -46,3 +46,25 @@ K53 and K58 to K64 are that reader's own, and have had no second reading.
 | `TestServerThatReadsNoBodyAndIgnoresClose…` | Stricter, on a real server. It wants an error where such a server's success had been passed on, since the body is now withheld. |
 | `TestRotationDuringAnOutage…`, `TestErrorPageUnderTLS…` | Stricter for clones and for instances from before the outage. A later replica's wrong quote counts as J1880, and fails nothing. |
 | gateway/unknowable_test.go, and K17's test | Each case has a successor on real sockets or nodes. K19's stops the entry node until after the bound, so it could not show a fix. |
+
+## The fixes from c03f4e22
+
+A model that had not written these changes read them against the old versions, commit by commit. Those that are not listed only
+gained cases, followed a new signature, or went from an expected failure to an assertion.
+
+| Test | Verdict |
+|---|---|
+| `TestServerEndsTheHalfSentTurnOfAFrozenNode`, and its twin on a Unix socket | **A little looser.** The 4 s now count from the freeze and not from the lock, and one more look begins after them. It also demands that the node stays frozen. |
+| `TestReplicasWithNoRecordMayDoWithoutAHost…` | It asserts, but **not the former case.** With no replica's start on record, the expected failure wanted the rotation allowed, and the test now wants it refused. That is a limit of [J1547](../bugs/bug-j1547-upgraded-replicas-get-no-new-secret.md)'s fix. The case that found the bug passes on nodes of 0.3. |
+| `TestServerThatOutlivesItsScriptGetsTheImagesSignal` | **Gone with the fix** that it showed. Its successor has [J2043](../bugs/bug-j2043-stop-signal-under-a-script.md) as an expected failure, with SIGINT for SIGQUIT, and still demands SIGTERM for a server that handles only that. |
+| `TestConnectionThatCarriedATrailerIsReusedOnly…` | Gone with its mechanism, which [Jetty took for a flood](../bugs/bug-j2131-jetty-takes-settings-for-a-flood.md). Its successor demands that the next request may be sent again, and only behind a trailer. |
+| `TestProcessesThatAServerStillNeedsOutlast…` | Stricter. The case with other input had moved from `sh` to `bash`, and now has both. The new case of an idle relay does not run as a clone. |
+| K71's and K75's expected failures | Each has a narrower case. Their former cases are now asserted, K75's only for the minute in which the kernel keeps the socket. |
+| `TestCalleeRunsThoughItsCallersMinFillsTheRoom` | Stricter: the `min` may dip by two in all, at any time. Its case of two nodes is back, as a test of its own. |
+| `TestLoanPassesOnFromASite…` | **Weaker,** with the behaviour. It wanted a loan to pass through three sites, one at a time. Now it passes on once, no sooner than after 5 s, and the first site keeps its leave. The third site is J2060, an expected failure. |
+| `TestTrialIsOverOnlyOnceItsCloneHasHadItsGrace` | Changed with the behaviour. `TestGraceOfATrialCloneHoldsUpAStopButNoRollback` demands the same wait of `AwaitTrials`. **No test shows that a stopping node calls that.** |
+
+Another model read the tests from cbf5f8a5 to 4327ddd3, and found none less strict. A third read the two adapted scripts. K5's is as strict.
+K3's has the same trigger and verdict, but no longer runs beside 0.2.
+
+The two tests that changed with [J2125](../bugs/bug-j2125-node-without-the-badge-clones-no-image-with-a-user.md) are stricter, by another model's reading. One had lost the case of `access`, which is back.

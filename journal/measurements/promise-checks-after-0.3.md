@@ -283,3 +283,243 @@ lower priority that filled all room and took 5 s to stop.
 - With no streams and starts of 2 s, such a caller ended 33 replicas under a steady load and lost 13%, against 4 and 3% without `calls`. On quiet
   cores it ended none in 30 s, and a219218a ended 21. K21's recalls may be the cause of both.
 - Not tried: `node drain` where minimums fill all other room, and the fixes of K30, K38, J1520, J1521, J1524, J1740 and J1742 by chosen cases.
+
+## Seeds from 190001, at c03f4e22 and 73be14e0
+
+A model ran these on five cores, often beside other clusters. The copy adds links that flap, work one way or are reset, long cuts,
+quick restarts, and voters on full, read-only or frozen disks. These ran one at a time at c03f4e22, with 100 s of faults:
+
+| Scenario | Seed | Requests | Faults | Verdict |
+|---|---|---|---|---|
+| `shop` | 190001 | 17,440 | 31 | Held |
+| `shop-bad-disks` | 190002 | 16,868 | 17 | Held |
+| `shop-flaps` | 190003 | 20,735 | 34 | Held |
+| `shop-bounces` | 190004 | 18,537 | 56 | Failed: P257, once |
+| `faults-bad-disks` | 190005 | 55,077 | 21 | Held |
+| `faults-flaps` | 190006 | 54,731 | 40 | Held |
+| `faults-bounces` | 190007 | 53,919 | 92 | Held |
+| `shop-long-cuts` | 190008 | 19,789 | 15 | Held |
+| `steady`, for 9 minutes | 190101 | 50,039 | 38 | Held |
+
+The rollback that P257 flagged named the revision that, by the logs, already had all traffic. The tester took that for the checker's
+mistake, and its shop no longer gives such a rollback. A second model confirmed that from the lists of revisions, and that the
+judge is unchanged.
+
+At 73be14e0, eight scenarios ran two at a time with seed 190201: 205,439 requests, 130 faults and 639 commands. Seven held.
+`shop-bounces` broke P225 and P271 while the cores were starved: renewals took 20 to 29 s against a `max_age` of 24 s, and two
+streams were cut with no fault on. The cause of those cuts was not found. Alone, the same seed held.
+
+J2000 to J2003 came from chosen cases, and their pages have their runs.
+
+### Leads
+
+- On starved cores a quick rolling restart refused buyers of cloned servers. `/readyz` passes before the trial of CRIU ends.
+- `set --quota` waits for a node that has lost etcd, though the others could give up the surplus.
+- By reading: after a loss of power, stale connections may make a live node look silent for 30 s, also to `node remove`. A node that
+  alone lacks etcd gets no connection permits, but is still sent requests.
+- A `secret set` that fails without a quorum leaves no audit entry. An interrupted `node drain` is audited as failed, though by
+  reading it goes on.
+- With 1,500 HTTP/2 connections in a burst, about 330 requests were lost without a GOAWAY. None of them ran.
+- While nodes stopped, a few gRPC calls of 90 KB ended with a bare `io.EOF`: 7 and 12 after J2025's fix, and 1 before it.
+
+## Seeds from 190501, at c494f3b6
+
+Four clusters ran at once, on five cores each, with 60 s of faults. They had cases of 78 promises.
+
+| Scenario | Seed | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|---|
+| `shop` | 190501 | 10,634 | 14 | 116 | Held |
+| `etcd` | 190501 | 20,941 | 3 | 11 | Held |
+| `shop-bounces` | 190502 | 12,155 | 40 | 106 | Held |
+| `drains` | 190502 | 8,268 | 10 | 9 | Held |
+| `faults` | 190503 | 35,761 | 31 | 108 | Held |
+| `release` | 190503 | 18,212 | 1 | 13 | Held |
+| `shop-pair-stops` | 190504 | 10,806 | 19 | 132 | Held |
+| `shop-lost-sites` | 190504 | 11,362 | 20 | 106 | Failed: P257, for 2 of 77 starts |
+
+In that run a secret was set while a `traffic` command gave revision 3 a share of 15%, down from 100%. A later one gave it 100% again.
+Two of its replicas started about a second after that with the former value, before the rotation published revision 4. By reading,
+this is the documented order: a split puts a rotation off, and only a revision that had no share starts with the present value at once.
+The judge demands that after every `traffic`. The judge was not changed then. [A later check](#the-flag-on-p257) settled it.
+
+Two checks came just before, in the same way. All of their runs held:
+
+| Commit | Seeds | Scenarios | Requests | Faults |
+|---|---|---|---|---|
+| 638c3154 | 190301 to 190304 | 9 | 158,243 | 204 |
+| 6f687f14 | 190401 to 190403 | 9 | 156,554 | 194 |
+
+## Seeds from 190701, at 4327ddd3
+
+A model ran these on five cores of a busy machine. Random faults lasted 30 to 90 s, and 200 s in `crowd-kept`.
+
+### The flag on P257
+
+P257 says that no replica starts with a replaced secret "after a rollback or a rotation". In seed 190504 the command was `traffic`, the
+revision had had a share all along, and both starts came before the rotation was published at 99.96 s. So P257 was not broken, and
+the judge asked for more than it says. Four chosen cases, once each, set a secret and then scaled to six:
+
+| Before, and after, the secret was set | New replicas had | `secret list` named the function for |
+|---|---|---|
+| No split, and no command | the former value, until the rotation | 12.0 s |
+| `1=85 2=15`, and `traffic 2=100` | the same | 9.8 s |
+| `1=15 2=85`, and `rollback 1` | the same | 11.4 s |
+| `1=0 2=100`, and `traffic 1=100` | the present value | 9.2 s |
+
+The third does go against P257's words, and the second and third against a wider sentence of the manual. That is
+[J2200](../bugs/bug-j2200-rollback-of-a-split-starts-with-a-former-secret.md).
+
+The new judge excuses only a revision that kept a share through `traffic` commands, and only until the rotation. It still demands the
+present value after every rollback. It now also does so from 2 s after a rotation, if no fault is on; the old one never looked there.
+It catches four planted breaks. By it, the record of seed 190504 holds in all 30 cases, and so did a new run of that seed.
+
+### What else is now judged
+
+| Promise | Cases in all runs |
+|---|---|
+| No answer has a former secret once `secret list` is clear | 26,727 |
+| After three or four commands at once, the catalog is what some order of them gives | 16 |
+| Of two deploys that begin together one fails; a rollback's revision is kept; windows stay | 8; 29; 20 |
+| Each gateway then follows traffic and `private`; host names; `/readyz?function=` | 172; 172; 119 |
+| Metrics count a request where it entered; `status` passes at the end | 119; 2 |
+| Only an instance's answer names an instance and a snapshot | 292,027 |
+| In a full cluster, minimums are met and callees answer; the highest priority gets the rest | 57; 19 |
+
+Only the first, and the one on answers' headers, were tried against planted breaks. `races` sends the commands, and its probes are not
+counted as requests. `crowd` fills the cluster, and found [J2201](../bugs/bug-j2201-higher-priority-takes-a-min-through-its-loans.md).
+`crowd-kept` gives the callee a `min`.
+
+### Runs
+
+| Scenario | Seed | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|---|
+| `commands` | 190701 | 2,202 | 1 | 18 | Held |
+| `disks` | 190701 | 1,600 | 21 | 10 | Held |
+| `drains` | 190701 | 8,384 | 10 | 9 | Held |
+| `doomed` | 190701 | 4,388 | 2 | 4 | Held |
+| `etcd` | 190701 | 29,330 | 3 | 11 | Held |
+| `expiry` | 190701 | 2,592 | 3 | 11 | Failed on swamped cores: P227 |
+| `fence` | 190701 | 25,731 | 8 | 5 | Held |
+| `http` | 190701 | 65 | 0 | 5 | Held |
+| `isolated` | 190701 | 6,970 | 1 | 2 | Held |
+| `lagging` | 190701 | 9 | 10 | 4 | Held |
+| `late` | 190701 | 2,659 | 0 | 42 | Held |
+| `leads` | 190701 | 9,080 | 3 | 1 | Held |
+| `lingering` | 190701 | 683 | 0 | 9 | Held |
+| `onesite` | 190701 | 0 | 1 | 2 | Held |
+| `links` | 190701 | 811 | 0 | 11 | Held |
+| `outlast` | 190701 | 3 | 2 | 2 | Held |
+| `patience` | 190701 | 0 | 14 | 5 | Held |
+| `orphans` | 190701 | 2,077 | 9 | 19 | Held |
+| `republish` | 190701 | 0 | 0 | 6 | Held |
+| `release` | 190701 | 17,827 | 1 | 13 | Held |
+| `retire` | 190701 | 1 | 4 | 10 | Held |
+| `runtimes` | 190701 | 4,004 | 1 | 10 | Held |
+| `servers` | 190701 | 677 | 3 | 7 | Held |
+| `sites` | 190701 | 3,594 | 7 | 8 | Held |
+| `stored` | 190701 | 7,634 | 4 | 3 | Held |
+| `strand` | 190701 | 12,701 | 3 | 6 | Held |
+| `takeover` | 190701 | 11 | 11 | 5 | Held |
+| `withdraw` | 190701 | 549 | 1 | 5 | Held |
+| `oldhold` | 190701 | 0 | 8 | 3 | Held |
+| `clocks` | 190701 | 0 | 6 | 22 | Held |
+| `flood` | 190701 | 14,977 | 0 | 4 | Held |
+| `races-calm` | 190702 | 0 | 5 | 32 | Held |
+| `crowd` | 190703 | 6,075 | 11 | 45 | Failed: P309, twice; J2201 |
+| `races` | 190703 | | | | None: the check itself crashed |
+| `shop-lost-sites` | 190504 | 19,712 | 15 | 92 | Held |
+| `shop-rotations` | 190705 | 14,331 | 29 | 143 | Held |
+| `crowd-kept` | 190720 | 11,093 | 31 | 107 | Held |
+| `races` | 190710 | 0 | 14 | 22 | Held |
+| `faults` | 190710 | 79,868 | 11 | 56 | Failed on swamped cores: P22 |
+| `churn` | 190710 | 39,658 | 13 | 60 | Held |
+| `skew` | 190710 | | | | None: stopped |
+| `external` | 190710 | | | | None: stopped |
+| `shop-bounces` | 190731 | 36,668 | 13 | 59 | Failed on swamped cores: P22, P69, P225, P261 |
+| `faults-flaps` | 190731 | | | | None: stopped |
+| `faults` | 190710 | 21,892 | 14 | 68 | Held, alone |
+| `churn` | 190710 | 18,425 | 16 | 76 | Held, alone |
+| `shop-bounces` | 190731 | 7,782 | 39 | 80 | Held, alone |
+| `expiry` | 190701 | 1,975 | 3 | 11 | Held, alone |
+| `external` | 190741 | 20,700 | 12 | 53 | Held, alone |
+| `skew` | 190741 | 25,152 | 12 | 49 | Held, alone |
+| `grey` | 190741 | 3,473 | 2 | 12 | Held, alone |
+| `shop-drains` | 190741 | 9,027 | 10 | 76 | Held, alone |
+| `shop-external` | 190741 | 6,413 | 11 | 67 | Held, alone |
+| `shop-pair-stops` | 190741 | 7,739 | 11 | 80 | Held, alone |
+| `shop-flaps` | 190741 | | | | None: stopped |
+
+Up to five clusters shared the cores at first, which was too many. Each of the three runs that failed so held alone, with the same seed.
+
+- In `expiry`, a server's renewals took up to 57 s against a `max_age` of 16 s.
+- In `faults`, 1,474 of 79,205 answers were late. That was not traced.
+- In `shop-bounces`, five answers were late, a deploy was still going after 200 s, and renewals took over 100 s. The two cases of P261 were
+  the judge's mistake: it wanted `caller_out_of_time` to deny that the call had run, and both had run. It has since been corrected.
+
+There was no time for `shop`, `shop-calm`, `shop-long-calm`, `shop-long-drains`, `shop-long-cuts`, `shop-bad-disks`, `grey-external`,
+`steady`, or the other variants of `faults` and `churn`.
+
+One more case held, with one site and a higher priority, and with three and an equal one. A `min` of 6 was whole after a release, after its
+instances' crashes and after a node's restart, while another function held more than the rest of the room.
+
+### Leads
+
+- By reading, a split with 0% on one side puts a rotation off for as long as it stands.
+- By reading, a secret that is deleted and set again is at version 1, so `secret list` may not count a silent node that missed both.
+- By reading, a window or a `min` that does not fit takes a caller's `min` as in J2201.
+
+## Seeds 190801 and 190802, at a407aba0
+
+| Scenario | Seed | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|---|
+| `shop` | 190801 | 10,658 | 14 | 127 | Failed: P43 and P44, once |
+| `etcd` | 190801 | 20,506 | 3 | 11 | Held |
+| `crowd` | 190801 | 3,937 | 12 | 63 | Held |
+| `shop-rotations` | 190802 | 9,203 | 33 | 124 | Failed: P43 and P44, once |
+| `drains` | 190802 | 8,093 | 10 | 9 | Held |
+| `release` | 190802 | 16,440 | 1 | 13 | Held |
+
+`mid` had 8 processes at a quota of 7, and 5 at a quota of 4. A second model read the records. Each extra process appeared within 0.4 s of the start of a
+`rollback`, and was gone 0.1 or 0.2 s later. A hook with a trial's id ran on its node meanwhile, and no answer names a trial. P43 does not count trials,
+so the judge was wrong. At that commit docs/promises.md named only the trials of a deploy or a renewal; 752fc0f5 added a rollback's.
+
+The new judge leaves out one process for each trial's hook. It must be of that function and node, born during a rollback, and fit no other
+instance's hook. An answer from a trial now breaks P43. Both records hold by it, and it caught four planted breaks: one more process, an ordinary
+id in the hook, no rollback, and a trial that answers.
+
+## Seeds from 190901, at 752fc0f5
+
+A model ran four clusters at once, on five cores each, with 60 s of faults. The machine's load reached 215, and other tests shared those cores.
+They ran with the former judge. By the new one, P43 and P44 hold in the four shops too, and no process was left out.
+
+| Scenario | Seed | Requests | Faults | Commands | Verdict |
+|---|---|---|---|---|---|
+| `shop` | 190901 | 13,226 | 15 | 88 | Held |
+| `etcd` | 190901 | 22,496 | 3 | 11 | Held |
+| `shop-rotations` | 190902 | 12,626 | 22 | 101 | Held |
+| `drains` | 190902 | 8,516 | 10 | 9 | Held |
+| `faults` | 190903 | 44,535 | 28 | 104 | Held |
+| `crowd` | 190903 | 3,871 | 8 | 54 | Held |
+| `shop-lost-sites` | 190904 | 10,765 | 16 | 94 | Failed: P288, once |
+| `shop-pair-stops` | 190904 | 11,941 | 13 | 107 | Failed: P271, for 1 stream |
+
+- **P288.** A deploy's audit entry stayed `begun`. The deploy was still running when its node was killed, 49 s after it began, so that is as documented.
+  The judge looks for a kill only within 45 s. It was not changed.
+- **P271.** A download was cut 2.3 s after it began, with a `work_cut_off` event, as its instance's successor became ready. Its revision had been replaced,
+  the quota was short, and two other nodes were draining. It may be [J1507](../bugs/bug-j1507-release-cuts-new-streams-at-once.md), but was not traced.
+
+Neither run was repeated. [J2420](../bugs/bug-j2420-rollback-untried-while-sessions-are-prepared.md) came from a chosen case.
+
+## The scripts of the bugs that were found in 0.3
+
+At 6f687f14, 143 of the 151 scripts that first showed those bugs found the behaviour right. Their controls were not run.
+
+| Bug | Result |
+|---|---|
+| K8, K9, K11, K20 | It showed, and is a known issue. |
+| K5 | It showed, with the former recipe for a backup. With today's two further steps, the script passes. |
+| K3 | Not tested, since it restarts a node beside one of 0.2. With both nodes upgraded together, no answer has the old price: all are 429 while the host is down. |
+| U5 | Not tested: it ends at the refusal to run beside 0.2. |
+| N13 | Not tested: its first command now waits out `stream_grace`. |
+
+At a407aba0 the results were the same, except that K20 did not show and U5 was not run to its end.

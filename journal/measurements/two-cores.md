@@ -13,6 +13,7 @@ cores of a 32-core virtual machine whose other cores were busy, at load averages
 | `make test-quick` | f7605e6 | 4 min 28 s | passed |
 | `make demo`, with its first build and downloads | 5c8ecd2 | 4 min 20 s | 19.6% and none |
 | `make test` | 5c8ecd2 | 38 min | passed |
+| `make demo`, as root with warm caches | 9c43a455 | 1 min 48 s | 18.9% and none |
 
 The process runtime's tests need root, and were skipped.
 
