@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ type trialFlags struct {
 	policy      string
 	standby     policy.Standby
 	runtime     scenario.Runtime
-	concurrency int
+	concurrency string
 	seed        uint64
 }
 
@@ -34,7 +35,7 @@ func (f *trialFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.policy, "policy", policy.Default, "how to meet the load")
 	cmd.Flags().Var(&f.standby, "standby", "what idle nodes hold at the start: on (as shipped), evicted (touched memory alone) or off (nothing)")
 	cmd.Flags().Var(&f.runtime, "runtime", "the checkout of functions that name none: wasm, or the ordinary server in node or java")
-	cmd.Flags().IntVar(&f.concurrency, "concurrency", 0, "requests that an instance of any function takes at once (default: the scenario's)")
+	cmd.Flags().StringVar(&f.concurrency, "concurrency", "", "requests that an instance of any function takes at once; with \"default\", a function that states none gets the product's default, and not 1")
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
 }
 
@@ -43,12 +44,17 @@ func (f *trialFlags) apply(cmd *cobra.Command, s *scenario.Scenario) (policy.Pol
 	if cmd.Flags().Changed("seed") {
 		s.Seed = f.seed
 	}
-	if cmd.Flags().Changed("concurrency") && (f.concurrency < 1 || f.concurrency > scenario.MaxConcurrency) {
-		return policy.Policy{}, fmt.Errorf("--concurrency must be from 1 to %d", scenario.MaxConcurrency)
+	var forAll, ifUnstated int
+	if f.concurrency == "default" {
+		ifUnstated = scenario.AsShipped
+	} else if cmd.Flags().Changed("concurrency") {
+		if forAll, _ = strconv.Atoi(f.concurrency); forAll < 1 || forAll > scenario.MaxConcurrency {
+			return policy.Policy{}, fmt.Errorf("--concurrency must be from 1 to %d, or default", scenario.MaxConcurrency)
+		}
 	}
 	for i := range s.Functions {
 		fn := &s.Functions[i]
-		fn.Runtime, fn.Concurrency = cmp.Or(fn.Runtime, f.runtime), cmp.Or(f.concurrency, fn.Concurrency)
+		fn.Runtime, fn.Concurrency = cmp.Or(fn.Runtime, f.runtime), cmp.Or(forAll, fn.Concurrency, ifUnstated)
 	}
 	return policy.Named(f.policy)
 }

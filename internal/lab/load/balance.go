@@ -28,7 +28,7 @@ type health int
 
 const (
 	healthy  health = iota
-	silent          // used only when its whole site is avoided
+	silent          // used only when the whole fleet is avoided
 	refusing        // never used
 )
 
@@ -136,8 +136,7 @@ func (g *generator) sizePools() {
 }
 
 // route sends an unsent request, or queues it for a connection. It goes to its
-// own node if that is healthy, and leaves its site only if no node there takes
-// connections.
+// own node if that is healthy, and leaves its site only if no node there is.
 func (g *generator) route(b *buyer) {
 	n := cmp.Or(g.home, g.nodes[b.Node])
 	if n.health != healthy {
@@ -161,8 +160,8 @@ func (g *generator) route(b *buyer) {
 }
 
 func (g *generator) standIn(site int) *node {
-	for _, r := range [...]*ring{&g.sites[site], &g.fleet} {
-		for _, h := range [...]health{healthy, silent} {
+	for _, h := range [...]health{healthy, silent} {
+		for _, r := range [...]*ring{&g.sites[site], &g.fleet} {
 			if n := r.pick(h); n != nil {
 				return n
 			}

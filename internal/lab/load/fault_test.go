@@ -215,7 +215,7 @@ func TestOutages(t *testing.T) {
 		"a dead node":   {false, []string{"s0-n0"}, []string{"s0-n1"}},
 		"a frozen node": {true, []string{"s0-n0"}, []string{"s0-n1"}},
 		"a dead site":   {false, []string{"s0-n0", "s0-n1"}, []string{"s1-n0", "s1-n1"}},
-		"a frozen site": {true, []string{"s0-n0", "s0-n1"}, []string{"s0-n0", "s0-n1"}},
+		"a frozen site": {true, []string{"s0-n0", "s0-n1"}, []string{"s1-n0", "s1-n1"}},
 		"a dead fleet":  {false, []string{"s0-n0", "s0-n1", "s1-n0", "s1-n1"}, []string{"lost"}},
 	} {
 		t.Run(name, func(t *testing.T) {

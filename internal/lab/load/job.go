@@ -2,8 +2,9 @@
 // an open loop, and records what every request got back.
 //
 // It behaves like a site's load balancer: it avoids a node that refuses
-// connections or has been silent for 100 ms, and it never resends a request of
-// which it has written a byte. Time counts from when a request was due, so a
+// connections or has been silent for 100 ms, leaves a site whose nodes all do,
+// and never resends a request of which it has written a byte.
+// Time counts from when a request was due, so a
 // slow system cannot slow the load that judges it.
 //
 // A generator shares its machine with the system it measures, so it is one

@@ -10,6 +10,8 @@ package scenario
 import (
 	"cmp"
 	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 // A Scenario is one run. Its times count from the start of the traffic. It
@@ -52,7 +54,7 @@ type Fleet struct {
 type Function struct {
 	Name           string
 	Runtime        Runtime // empty leaves it to the command line
-	Concurrency    int     // requests that an instance takes at once; 0 means 1
+	Concurrency    int     // requests that an instance takes at once; 0 means 1; or AsShipped
 	HeapMB         int
 	Incompressible float64 // share of the heap that is random bytes
 	WorkingSet     float64 // share of the records that make up one show; 0 means 1
@@ -73,8 +75,20 @@ type Function struct {
 // ShowShare is the share of the records that lookups stay within, between two moves of the hot set.
 func (f Function) ShowShare() float64 { return cmp.Or(f.WorkingSet, 1) }
 
-// Lanes is how many requests an instance takes at once.
-func (f Function) Lanes() int { return max(f.Concurrency, 1) }
+// AsShipped is the Concurrency of a function whose manifest has no such key.
+const AsShipped = -1
+
+// Lanes is how many requests an instance takes at once, by the product's own rule if that is left to it.
+func (f Function) Lanes() int {
+	if f.Concurrency != AsShipped {
+		return max(f.Concurrency, 1)
+	}
+	shipped := manifest.New(f.Name)
+	if f.Runtime.IsServer() {
+		shipped.Runtime = manifest.RuntimeProcess
+	}
+	return shipped.Lanes()
+}
 
 // Start says which instances run before the traffic begins.
 type Start struct {

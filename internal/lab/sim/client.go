@@ -80,15 +80,15 @@ func (w *world) sendAttempt(b *buyer) {
 }
 
 // entry is the buyer's own node if that is healthy. Otherwise it is the next in
-// turn, and in another site only if no node of its own takes connections.
+// turn, and in another site only if no node of its own is healthy.
 func (w *world) entry(b *buyer) *node {
 	healthy := func(n *node) bool { return n != nil && n.open && (!n.paused || w.now < n.pausedAt+maxSilence) }
 	if n := w.machines[b.Node].node; healthy(n) {
 		return n
 	}
 	home := w.sites[b.Site]
-	for i, ring := range [...][]*machine{home.machines, w.machines} {
-		for _, orSilent := range [...]bool{false, true} {
+	for _, orSilent := range [...]bool{false, true} {
+		for i, ring := range [...][]*machine{home.machines, w.machines} {
 			for range ring {
 				home.nextEntry[i]++
 				if n := ring[home.nextEntry[i]%len(ring)].node; healthy(n) || orSilent && n != nil && n.open {
