@@ -16,6 +16,6 @@ An exception for a folder (`*`, then `!api`) does not settle `api/.env`, since i
 
 **`ship`.** `!.env` in `.dockerignore` would change the author's images too, and a new `.forktreeignore` hides all of `.dockerignore`. So the manifest can name exceptions.
 
-**What is left.** A needed file that only the program names cannot be foreseen. The deploy prints what it left out, above the server's own error. Secrets under other names, such as `prod.env`, are not detected.
+**What is left.** A needed file that only the program names cannot be foreseen. The deploy prints what it left out, above the server's own error. Secrets under other names [have their own rule](../decisions/secret-files.md).
 
 **Test.** `TestWhatShips`.

@@ -151,6 +151,7 @@ Read these first, in this order.
 ## How we know
 
 - [checker](checker.md): judging the promises without trusting the nodes
+- [secret-files](secret-files.md): which files stop a deploy, and what `.gitignore` is a sign of
 - [simulator](simulator.md): what it models, and how far it is off
 - [simulated-shop](simulated-shop.md): 800 nodes and sixteen functions in ten minutes
 - [scoring-calls](scoring-calls.md): judging a called function through its callers

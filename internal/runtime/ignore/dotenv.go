@@ -1,19 +1,14 @@
 package ignore
 
 import (
-	"cmp"
-	"fmt"
 	"os"
 	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/moby/patternmatcher"
-
-	"github.com/forktree/forktree/internal/manifest"
 )
 
 var (
@@ -26,8 +21,11 @@ var (
 // isDotenv reports whether a file or folder is, by its name, one in which the author keeps secrets.
 func isDotenv(name string) bool {
 	base := path.Base(name)
-	isTemplate := templateName.MatchString(base) && !localName.MatchString(base)
-	return dotenvName.MatchString(base) && !isTemplate && !inPackage.MatchString(name)
+	return dotenvName.MatchString(base) && !isTemplate(base) && !inPackage.MatchString(name)
+}
+
+func isTemplate(base string) bool {
+	return templateName.MatchString(base) && !localName.MatchString(base)
 }
 
 // isVirtualenv tells Python's or conda's environment, which is often called .env, from a folder of secrets.
@@ -52,22 +50,5 @@ func (r Rules) CheckDotenvs(dir string, dotenvs []string, built bool) error {
 	if len(undecided) == 0 {
 		return nil
 	}
-	line := undecided[0]
-	if strings.HasPrefix(line, "#") {
-		line = "/" + line // or it would be a comment
-	}
-	leaveOut := fmt.Sprintf("put the line %q in %s", line, filepath.Join(dir, cmp.Or(r.File, ignoreFiles[0])))
-	if built {
-		leaveOut = "have the build, which made it, remove it"
-	}
-	items := slices.Clone(undecided)
-	for i, name := range items {
-		if strings.ContainsAny(name, "#,: ") {
-			items[i] = strconv.Quote(name)
-		}
-	}
-	return fmt.Errorf("%s may hold secrets, and would be copied to every node.\n"+
-		"To leave it out, %s; `forktree secret set` gives a function its secrets, and secret_env passes them to a server.\n"+
-		"To ship it, put this line in %s:\nship: [%s]",
-		listOf(undecided), leaveOut, manifest.FileName, strings.Join(items, ", "))
+	return r.refusal(dir, undecided, built)
 }

@@ -28,6 +28,7 @@ type Rules struct {
 	matcher    *patternmatcher.PatternMatcher
 	exceptions []string // the patterns that bring files back, without their "!"
 	exclusions []string // the others
+	ship       []string // the exceptions that the manifest gives
 }
 
 // Read takes the manifest's ship as exceptions at the end of the ignore file.
@@ -44,7 +45,8 @@ func Read(dir string, ship []string) (rules Rules, err error) {
 		break
 	}
 	for _, pattern := range ship {
-		patterns = append(patterns, "!"+strings.TrimPrefix(path.Clean(pattern), "/"))
+		pattern = strings.TrimPrefix(path.Clean(pattern), "/")
+		patterns, rules.ship = append(patterns, "!"+pattern), append(rules.ship, pattern)
 	}
 	for _, pattern := range patterns {
 		if _, err := path.Match(pattern, ""); err != nil || pattern == "!" {

@@ -60,6 +60,10 @@ func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io
 			return nil, err
 		}
 	}
+	untracked, err := rules.CheckSecrets(dir, built, shipped.kept)
+	if err != nil {
+		return nil, err
+	}
 	if err := checkLinks(dir, built, shipped.links); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,9 @@ func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io
 	}
 	if len(absent) > 0 && output != nil {
 		fmt.Fprintln(output, rules.LeftOut(absent)+orBuildIt)
+	}
+	if untracked = slices.DeleteFunc(untracked, func(name string) bool { return !source.has[name] }); len(untracked) > 0 && output != nil {
+		fmt.Fprintln(output, rules.ShippedUntracked(untracked))
 	}
 	return pack(built, shipped.kept, shareable)
 }

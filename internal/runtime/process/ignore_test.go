@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -141,5 +143,71 @@ func TestAnImagesBuildSeesTheWholeFolder(t *testing.T) {
 	packed, err := process.Build(t.Context(), folderOf(t, "Dockerfile .env", map[string]string{".dockerignore": "Dockerfile"}), fn)
 	if err != nil || filesIn(t, packed) != "Dockerfile" {
 		t.Fatal(err)
+	}
+}
+
+func TestSecretsStopADeployAndBuiltOutputDoesNot(t *testing.T) {
+	const (
+		key   = "-----BEGIN OPENSSH PRIVATE KEY-----\nb3BlbnNzaC1rZXk=\n-----END OPENSSH PRIVATE KEY-----\n"
+		token = "//registry.example.com/:_authToken=npm_4f9a1c\n"
+		login = `{"user": "shop", "password": "tr0ub4dor"}`
+	)
+	type files = map[string]string
+	for name, c := range map[string]struct {
+		files                      files
+		build, ship, refused, said string
+	}{
+		"proof": {
+			files:   files{"id_rsa": "", "id_rsa.pub": "", "tls/site.pem": key, "gcp.json": `{"k": "-----BEGIN PRIVATE KEY-----\nMII"}`},
+			refused: "ship: [gcp.json, id_rsa, tls/site.pem]",
+		},
+		"name and contents": {files: files{".npmrc": token, "credentials.json": login}, refused: "ship: [.npmrc, credentials.json]"},
+		"name and git": {
+			files:   files{".gitignore": "credentials.json\n/config/*.key\nsecrets/", "a/credentials.json": "{}", "config/master.key": "0f", "secrets/db": ""},
+			refused: "ship: [a/credentials.json, config/master.key, secrets]",
+		},
+		"git and contents": {
+			files:   files{"api/.gitignore": "local_*.py\nconfig.json", "api/config.json": login, "api/local_db.py": `URL = "pg://a:b@db"`, "config.json": login},
+			refused: "ship: [api/config.json, api/local_db.py]",
+		},
+		"BOM and CRLF": {
+			files:   files{".gitignore": "\ufeffa.json \r\n# b\r\n", "a.json": login, "k": "\ufeff" + key, ".npmrc": "\ufeff_auth=c2hvcA==\r\nfund=false\r\n"},
+			refused: "ship: [.npmrc, a.json, k]",
+		},
+		"folder shows no thought":  {files: files{"tls/k": key}, ship: "tls", refused: "ship: [tls/k]"},
+		"wildcard shows none":      {files: files{".dockerignore": "*\n!*.json", "credentials.json": login}, refused: "ship: [credentials.json]"},
+		"named":                    {files: files{".gitignore": "secrets", "tls/a.key": key, "secrets/k": key}, ship: "tls/*.key secrets"},
+		"ignored":                  {files: files{".forktreeignore": "id_rsa", "id_rsa": key}},
+		"only the build needs it":  {files: files{".npmrc": token}, build: "rm .npmrc"},
+		"the build leaves it":      {files: files{".npmrc": token}, build: "true", refused: "have the build remove it"},
+		"the build makes it":       {build: "touch .netrc", refused: "have the build, which made it, remove it"},
+		"git's exception":          {files: files{".gitignore": "*.json\n!token.json\n[", "token.json": "{}"}},
+		"settings with no secret":  {files: files{".gitignore": ".npmrc", ".npmrc": "_authToken=${NPM_TOKEN}", "secrets.example.json": login}},
+		"packages and tests' keys": {files: files{"node_modules/a/id_rsa": key, "test/tls.key": key, "jwt.js": "const k = `\n" + key + "`"}},
+		"built output": {
+			files: files{
+				".gitignore": "node_modules/\n/dist/*\n*.css\nserver", "node_modules/a/b.js": "", "server": "\x00" + login,
+				"dist/password.js": login, "dist/keys.json": "{}", "key.css": "", "src/credentials.js": login,
+			},
+			said: "git ignores it: dist, key.css, node_modules, server.",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var fn manifest.Function
+			fn.Build, fn.Ship = c.build, strings.Fields(c.ship)
+			var said strings.Builder
+			dir := folderOf(t, strings.Join(slices.Collect(maps.Keys(c.files)), " "), c.files)
+			_, err := process.BuildAloud(t.Context(), dir, fn, &said)
+			if (err != nil) != (c.refused != "") || err != nil && !strings.Contains(err.Error(), c.refused) || !strings.Contains(said.String(), c.said) {
+				t.Errorf("got the error %v, and it said %q; want %q and %q", err, said.String(), c.refused, c.said)
+			}
+		})
+	}
+}
+
+func TestTheRepositorysGitignoreCountsInAFolderBelow(t *testing.T) {
+	top := folderOf(t, ".git/HEAD .gitignore apps/shop/token.txt", map[string]string{".gitignore": "apps/*/token.txt"})
+	if _, err := process.Build(t.Context(), filepath.Join(top, "apps/shop"), manifest.Function{}); err == nil || !strings.Contains(err.Error(), "ship: [token.txt]") {
+		t.Errorf("got the error %v", err)
 	}
 }

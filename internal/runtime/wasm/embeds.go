@@ -23,7 +23,7 @@ type ignoredFiles struct {
 	names []string
 }
 
-// ignoredEmbeds applies the ignore files to all that the package in dir embeds, and refuses a .env that would ship unasked.
+// ignoredEmbeds applies the ignore files to all that the package in dir embeds, and refuses a secret that would ship unasked.
 func ignoredEmbeds(ctx context.Context, dir string, ship []string, tagsFlag string) (all []ignoredFiles, err error) {
 	embedded, err := embeddedFiles(ctx, dir, tagsFlag)
 	if err != nil {
@@ -46,7 +46,7 @@ func ignoredEmbeds(ctx context.Context, dir string, ship []string, tagsFlag stri
 }
 
 func ignoredAmong(rules ignore.Rules, dir string, files []string) (ignored []string, err error) {
-	var dotenvs []string
+	var dotenvs, shipped []string
 nextFile:
 	for _, file := range files {
 		var name string
@@ -64,10 +64,14 @@ nextFile:
 				onTheWay = append(onTheWay, name)
 			}
 		}
-		dotenvs = append(dotenvs, onTheWay...)
+		dotenvs, shipped = append(dotenvs, onTheWay...), append(shipped, file)
 	}
 	slices.Sort(dotenvs)
-	return ignored, rules.CheckDotenvs(dir, slices.Compact(dotenvs), false)
+	if err := rules.CheckDotenvs(dir, slices.Compact(dotenvs), false); err != nil {
+		return nil, err
+	}
+	_, err = rules.CheckSecrets(dir, dir, shipped)
+	return ignored, err
 }
 
 // listedPackage is what "go list" says of a package.

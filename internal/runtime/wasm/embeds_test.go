@@ -33,6 +33,7 @@ func TestEmbeddedFilesObeyTheIgnoreFiles(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		own, modules string // the ignore files
+		gitignore    string
 		ship         []string
 		ships, err   string
 	}{
@@ -40,10 +41,12 @@ func TestEmbeddedFilesObeyTheIgnoreFiles(t *testing.T) {
 		"in another package": {own: "**/.env", err: "assets/files/.envs may hold secrets"},
 		"ignored":            {own: "**/.env\n**/*.pem", modules: "**/.envs", ships: "index.html logo"},
 		"asked for":          {own: "**/.env\n**/*.pem", modules: "**/.envs", ship: []string{"static/.env"}, ships: "index.html .env logo"},
+		"a key":              {own: "**/.env", modules: "**/.envs", gitignore: "*.pem", err: "static/key.pem may hold secrets"},
 		"all ignored":        {own: "static", modules: "**/.envs", err: "The build ran without static/.env, static/index.html"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tree := fstest.MapFS{"fn/.forktreeignore": {Data: []byte(c.own)}, ".dockerignore": {Data: []byte(c.modules)}}
+			tree["fn/.gitignore"] = &fstest.MapFile{Data: []byte(c.gitignore)}
 			for file, content := range project {
 				tree[file] = &fstest.MapFile{Data: []byte(content)}
 			}
