@@ -82,15 +82,43 @@ func (p *program) section(suffix string) []byte {
 
 // symbols yields the name of each dynamic symbol, and whether the file defines it.
 func (p *program) symbols(yield func(name string, defined bool) bool) {
-	const sectionField = 6 // its offset in an elf.Sym64, which begins with the name
+	for name, symbol := range p.symbolTable {
+		if !yield(name, symbol.Shndx != uint16(elf.SHN_UNDEF)) {
+			return
+		}
+	}
+}
+
+func (p *program) symbolTable(yield func(name string, symbol elf.Sym64) bool) {
+	const sectionField, valueField = 6, 8 // their offsets in an elf.Sym64, which begins with the name
 	i := slices.IndexFunc(p.sections, func(s elf.Section64) bool { return s.Type == uint32(elf.SHT_DYNSYM) })
 	if i < 0 {
 		return
 	}
 	names := p.content(int(p.sections[i].Link))
-	for symbol := range slices.Chunk(p.content(i), elf.Sym64Size) {
-		if len(symbol) < elf.Sym64Size || !yield(nameAt(names, binary.NativeEndian.Uint32(symbol)), binary.NativeEndian.Uint16(symbol[sectionField:]) != uint16(elf.SHN_UNDEF)) {
+	for entry := range slices.Chunk(p.content(i), elf.Sym64Size) {
+		if len(entry) < elf.Sym64Size {
+			return
+		}
+		symbol := elf.Sym64{Shndx: binary.NativeEndian.Uint16(entry[sectionField:]), Value: binary.NativeEndian.Uint64(entry[valueField:])}
+		if !yield(nameAt(names, binary.NativeEndian.Uint32(entry)), symbol) {
 			return
 		}
 	}
+}
+
+// Exports returns the offsets of those of the named symbols that a server's library defines.
+func Exports(library string, names []string) map[string]uint64 {
+	p := openProgram(library, new(int64(maxExamined)))
+	if p == nil {
+		return nil
+	}
+	defer p.close()
+	offsets := map[string]uint64{}
+	for name, symbol := range p.symbolTable {
+		if symbol.Shndx != uint16(elf.SHN_UNDEF) && slices.Contains(names, name) {
+			offsets[name] = symbol.Value
+		}
+	}
+	return offsets
 }
