@@ -119,7 +119,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.closeOrLeave("the stored copies", n.depot)
 	secrets := secrets{n.catalog, identity.NewSealer(n.Token)}
 	n.calls = calls.NewListener()
-	services := wasm.Services{Screen: n.hasMetrics, Secret: secrets.Read, Output: n.output.Add, Calls: n.calls}
+	services := wasm.Services{Screen: n.hasMetrics, Secret: secrets.Read, Output: n.output.Add, Calls: n.calls, StoredCode: n.depot.StoredCode}
 	n.databases = pgpool.New(n.Name, services.Secret)
 	services.Databases = n.databases
 	defer n.databases.Close()

@@ -1,7 +1,6 @@
 package wasm
 
 import (
-	"crypto/sha256"
 	"os"
 	"slices"
 	"sync"
@@ -20,14 +19,13 @@ type codeCache struct {
 }
 
 type cachedCode struct {
-	module [sha256.Size]byte
-	file   *os.File // sealed
+	name string
+	file *os.File // sealed
 }
 
-// open returns a file of the module's machine code, for the caller to close.
-func (c *codeCache) open(module []byte, compile func() ([]byte, error)) (*os.File, error) {
-	sum := sha256.Sum256(module)
-	if file := c.find(sum); file != nil {
+// open returns a file of the named machine code, for the caller to close.
+func (c *codeCache) open(name string, compile func() ([]byte, error)) (*os.File, error) {
+	if file := c.find(name); file != nil {
 		return file, nil
 	}
 	code, err := compile()
@@ -51,15 +49,15 @@ func (c *codeCache) open(module []byte, compile func() ([]byte, error)) (*os.Fil
 		c.entries[0].file.Close()
 		c.entries = slices.Delete(c.entries, 0, 1)
 	}
-	c.entries = append(c.entries, cachedCode{sum, file})
+	c.entries = append(c.entries, cachedCode{name, file})
 	return memfile.Reopen(file)
 }
 
-func (c *codeCache) find(sum [sha256.Size]byte) *os.File {
+func (c *codeCache) find(name string) *os.File {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, entry := range c.entries {
-		if entry.module == sum {
+		if entry.name == name {
 			file, _ := memfile.Reopen(entry.file) // a failure is a miss
 			return file
 		}

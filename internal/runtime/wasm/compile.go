@@ -33,7 +33,7 @@ func (r *wasmRuntime) Prepare(ctx context.Context, fn manifest.Function, module 
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module}
+	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, progress: progress}
 	defer w.Close()
 	if err := w.inNewProcess(parentID, w.compile); err != nil {
 		return fmt.Errorf("compiling: %w", err)
@@ -43,7 +43,14 @@ func (r *wasmRuntime) Prepare(ctx context.Context, fn manifest.Function, module 
 
 func (w *warmup) compile(in *instance) (err error) {
 	patience := max(w.fn.WarmupTimeout, leastCompileTime)
-	w.code, err = w.runtime.code.open(w.module, func() ([]byte, error) {
+	if w.state.CodeName, err = codeName(w.module); err != nil {
+		return err
+	}
+	w.code, err = w.runtime.code.open(w.state.CodeName, func() ([]byte, error) {
+		if code := w.runtime.storedCode(w.ctx, w.state.CodeName); code != nil {
+			w.progress.Step("a stored snapshot has the compiled code")
+			return code, nil
+		}
 		go in.limitCompiler(compileMemory(len(w.module)))
 		return in.order(time.Now().Add(patience), maxCodeBytes, wire.Compile, w.module)
 	})

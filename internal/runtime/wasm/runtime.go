@@ -43,6 +43,8 @@ type Services struct {
 	Calls     *calls.Listener
 	Screen    outbound.Screen
 	Output    func(function, instance, line string) // must not block
+	// StoredCode returns the code of a wanted snapshot on the node's disk, or nil.
+	StoredCode func(ctx context.Context, wanted func(snapshot.Manifest) bool) []byte
 }
 
 var errClosed = errors.New("the runtime is closed")

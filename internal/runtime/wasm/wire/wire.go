@@ -117,6 +117,8 @@ type State struct {
 	// Release names the deploy that the snapshot comes from; a refresh keeps it.
 	// Only the node uses it.
 	Release string `json:",omitempty"`
+	// CodeName stands for the module and the program that compiled it. Only the node uses it.
+	CodeName string `json:",omitempty"`
 	// Warning is the guest's, at the capture. The node passes it on, and does not keep it.
 	Warning string `json:",omitempty"`
 	// Cold is zero in a snapshot that cannot start a replica. Only the node uses it.
