@@ -4,12 +4,8 @@ BUF      := github.com/bufbuild/buf/cmd/buf@v1.75.0
 LINTER   := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 SCENARIO ?= scenarios/onsale-16.yaml
 
-# Many tests start whole clusters, so packages get at least four cores each.
-TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 3 ? 3 : n)))
+# For the program in internal/testkit/suite, such as -race, -v or -run REGEXP.
 TEST_FLAGS ?=
-# The race detector clears its records of a buffer in place, up to 64 MiB. Mapping them afresh interrupts every core for
-# each page, which stalls a test for minutes on a virtual machine whose host is busy.
-export GORACE ?= clear_shadow_mmap_threshold=67108864
 
 .PHONY: build dist test test-long lint lint-new demo bench generate generate-agents clean
 
@@ -24,26 +20,14 @@ dist:
 # The packages that run many clusters or servers, which take most of the time.
 LONG := /test/(access|bots|calls|conformance|e2e|exchanges|faults|images|install|netns|ops|process|rehearse|servers|starts|upgrade|watch|web)$$
 LONG := $(LONG)|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
-# Of those, these take every core that there is, so they run before the fault tests, which count lost requests.
-HUNGRY := /lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
-# These count the buyers that an attack costs and the bytes that a copy takes. Both
-# depend on the nodes having processors, so they run when the others have ended.
-APART := /test/(bots|netns)$$
-# The timeout is a whole package's, and only there to end a hang.
-GO_TEST = go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 80m $(TEST_FLAGS)
+SUITE = go run ./internal/testkit/suite $(TEST_FLAGS)
 
 test: lint
-	$(GO_TEST) $$(go list ./... | grep -Ev '$(LONG)')
 	cd rivals/knative && go test ./...
+	$(SUITE) $$(go list ./... | grep -Ev '$(LONG)')
 
-# In each step, the packages that take longest start first.
-# A step that fails does not hide the next.
 test-long:
-	failed=0; \
-	$(GO_TEST) $$(go list ./... | grep -E '$(HUNGRY)' | sort -r) || failed=1; \
-	$(GO_TEST) ./test/faults $$(go list ./... | grep -E '$(LONG)' | grep -Ev '$(HUNGRY)|$(APART)|/test/faults$$') || failed=1; \
-	$(GO_TEST) $$(go list ./... | grep -E '$(APART)') || failed=1; \
-	exit $$failed
+	$(SUITE) $$(go list ./... | grep -E '$(LONG)')
 
 lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \

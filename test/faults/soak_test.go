@@ -35,7 +35,7 @@ func TestShortSoakWithStandby(t *testing.T) {
 
 func soak(t *testing.T, flags ...string) (out string) {
 	testenv.Need(t, database.Installed(), database.Needs)
-	out = t.TempDir()
+	out = t.ArtifactDir()
 	soak := exec.CommandContext(t.Context(), clustertest.LabBinary(t), append([]string{"soak", "--seed=3", "--for=45s", "--rps=300", "--out=" + out}, flags...)...)
 	if said, err := soak.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, said)

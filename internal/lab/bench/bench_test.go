@@ -123,7 +123,7 @@ func TestNothingOutlivesTheHarness(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			o, temp := options(t, "spike", policy.Default), t.TempDir()
-			harness := exec.Command(binary, "bench", filepath.Join("testdata", "spike.yaml"), "--out", o.Out)
+			harness := exec.Command(o.Binary, "bench", filepath.Join("testdata", "spike.yaml"), "--out", o.Out)
 			mark := "TMPDIR=" + temp // every process of the run inherits it
 			harness.Env = append(os.Environ(), mark)
 			progress, err := harness.StderrPipe()

@@ -1,9 +1,6 @@
 package bench
 
 import (
-	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,33 +9,10 @@ import (
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
-var checkout, binary string
-
-func TestMain(m *testing.M) {
-	if err := runTests(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
-
-func runTests(m *testing.M) (err error) {
-	if checkout, err = FindCheckout(); err != nil {
-		return err
-	}
-	dir, remove, err := makeScratch()
-	if err != nil {
-		return err
-	}
-	defer remove()
-	binary = filepath.Join(dir, "forktree-lab")
-	if output, err := exec.Command("go", "build", "-o", binary, filepath.Join(checkout, "cmd", "forktree-lab")).CombinedOutput(); err != nil {
-		return fmt.Errorf("build forktree: %w\n%s", err, output)
-	}
-	m.Run() // its result becomes the exit status
-	return nil
-}
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // clusters bounds the runs at once, so that a small machine is not swamped.
 var clusters = make(chan struct{}, max(1, host.ThisMachine().Cores/4))
@@ -58,7 +32,7 @@ func options(t *testing.T, name, policyName string) Options {
 		t.Fatal(err)
 	}
 	// The scenarios count on copies that overlap, however few cores there are.
-	return Options{Scenario: s, Policy: p, Checkout: checkout, Binary: binary, Out: t.TempDir(), Progress: t.Output()}
+	return Options{Scenario: s, Policy: p, Checkout: clustertest.Root(t), Binary: clustertest.LabBinary(t), Out: t.ArtifactDir(), Progress: t.Output()}
 }
 
 func mustRun(t *testing.T, o Options) *report.Report {

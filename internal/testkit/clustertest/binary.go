@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // binaryDir is readable by all, so that tests can run the program as another user.
@@ -45,6 +46,9 @@ var (
 )
 
 func build(program string) (string, error) {
+	if built := os.Getenv(testenv.ProgramsVariable); built != "" {
+		return filepath.Join(built, program), nil
+	}
 	if binaryDir == "" {
 		return "", errors.New("TestMain must call clustertest.Main")
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 // Start brings up a cluster that lasts until the test ends, and shows the ends
@@ -39,12 +41,27 @@ func Down(t testing.TB, cluster *local.Cluster) {
 		}
 	}
 	if t.Failed() {
-		for _, node := range cluster.Nodes {
-			t.Logf("%s's log ends:\n%s", node.Name, node.LogTail(25))
-		}
+		keepLogs(t, cluster)
 	}
 	if err := cluster.Down(); err != nil {
 		t.Error(err)
+	}
+}
+
+// keepLogs shows the ends of the logs, and leaves all of them among the test's artifacts.
+func keepLogs(t testing.TB, cluster *local.Cluster) {
+	t.Log(testenv.LogsFollow)
+	dir, err := os.MkdirTemp(t.ArtifactDir(), "cluster-")
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	for _, node := range cluster.Nodes {
+		t.Logf("%s's log ends:\n%s", node.Name, node.LogTail(25))
+		log, _ := os.ReadFile(node.LogPath()) // a node that never started has none
+		if err := os.WriteFile(filepath.Join(dir, node.Name+".log"), log, 0o644); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
