@@ -38,6 +38,7 @@ app.all('/*', async (request, reply) => {
   const order = randomBytes(16).toString('hex');
   const { totalCents, digest, versions, venue } = shop.sell(key, quantity);
   const receipt = `Order ${order}: ${quantity} x ${venue}, ${totalCents} cents`;
+  compute(settings.steps);
   await waitUntil(done);
   const { buyer = '', 'forktree-sample': sample } = request.headers;
   let calls = '';
@@ -57,6 +58,15 @@ app.all('/*', async (request, reply) => {
   return `{"order":"${order}","key":${key},"quantity":${quantity},"total_cents":${totalCents},` +
     `"digest":"${digest}","versions":[${versions}]${dataVersion},"receipt":"${receipt}"${calls}}\n`;
 });
+
+// This is real work on a core: each step needs the one before. The result is kept
+// so that no compiler can leave the work out.
+let computed = 0;
+function compute(steps) {
+  let x = computed | 1;
+  for (let n = 0; n < steps; n++) x = Math.imul(x ^ (x >>> 15), 0x2c1b3c6d);
+  computed = x;
+}
 
 // This stands for the rest of a checkout's work. Timers count whole
 // milliseconds, so each wait makes up for the last one's error.

@@ -1,6 +1,7 @@
 // ../checkout/README.md says what each variable means.
 
 export const detailBytes = 2048; // an offer's seal and terms together
+const stepsPerMilli = 700_000; // of COMPUTE_MS
 
 export function readSettings(env) {
   const number = (name, fallback) => {
@@ -28,6 +29,7 @@ export function readSettings(env) {
     changes: (env.DATA_CHANGES ?? '').split(' ').filter(Boolean).map(BigInt),
     provider: env.PAYMENTS_URL ? new URL(env.PAYMENTS_URL) : undefined,
     callees: (env.CALLS ?? '').split(' ').filter(Boolean).map((url) => new URL(url)),
+    steps: Math.floor(number('COMPUTE_MS', 0) * stepsPerMilli),
     mean,
     sigma: p99 > mean && mean > 0 ? z - Math.sqrt(Math.max(z * z - 2 * Math.log(p99 / mean), 0)) : 0,
   };

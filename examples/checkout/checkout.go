@@ -69,6 +69,7 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o := s.sell(c, space)
+	s.compute()
 	for _, extra := range extras {
 		if err := extra(s, r, o); errors.Is(err, errPayment) {
 			http.Error(w, err.Error(), http.StatusBadGateway)
@@ -118,6 +119,15 @@ func (s *shop) appendJSON(dst []byte, o *order, receipt []byte) []byte {
 		dst = append(append(dst, `,"calls":`...), o.replies...)
 	}
 	return append(dst, "}\n"...)
+}
+
+// compute is real work on a core: each step needs the one before.
+func (s *shop) compute() {
+	x := s.computed.Load() | 1
+	for range s.steps {
+		x = (x ^ x>>15) * 0x2c1b3c6d
+	}
+	s.computed.Store(x)
 }
 
 // waitUntil stands for the rest of a checkout's work. Every wait ends a little

@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// stepsPerMilli is how many steps of computing count as a millisecond of COMPUTE_MS.
+const stepsPerMilli = 700_000
+
 type settings struct {
 	offers      uint64
 	showOffers  uint64 // in each show but the last
@@ -20,6 +23,8 @@ type settings struct {
 	seed        uint64
 	version     uint64
 	changes     []uint64 // offers in a million that each of the latest versions changed
+
+	steps int // of computing, for each checkout
 
 	serviceMillis float64 // the mean
 	serviceSigma  float64 // of its logarithm
@@ -56,6 +61,7 @@ func readSettings(getenv func(string) string) (settings, error) {
 		seed:          whole("DATA_SEED", 1, math.MaxUint64),
 		version:       whole("DATA_VERSION", 1, math.MaxUint64),
 		serviceMillis: real("SERVICE_MS", 0, 600_000),
+		steps:         int(real("COMPUTE_MS", 0, 600_000) * stepsPerMilli),
 	}
 	for field := range strings.FieldsSeq(getenv("DATA_CHANGES")) {
 		share, err := strconv.ParseUint(field, 10, 64)

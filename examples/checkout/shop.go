@@ -34,7 +34,8 @@ type shop struct {
 	settings
 	bySKU     map[string]*offer
 	receipt   *template.Template
-	overslept atomic.Int64 // nanoseconds
+	overslept atomic.Int64  // nanoseconds
+	computed  atomic.Uint32 // kept so that no compiler can leave the work out
 }
 
 func newShop(settings settings) *shop {

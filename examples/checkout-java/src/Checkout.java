@@ -28,6 +28,8 @@ public final class Checkout extends AbstractHandler {
             ? null : HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Calls calls = settings.callees.isEmpty() ? null : new Calls(client, settings.callees);
     private final Payments payments = settings.paymentsUrl.isEmpty() ? null : new Payments(client, settings.paymentsUrl);
+    /** Kept so that no compiler can leave the work out. */
+    private volatile int computed;
 
     public static void main(String[] args) throws Exception {
         var checkout = new Checkout();
@@ -72,6 +74,7 @@ public final class Checkout extends AbstractHandler {
                 {"order":"%s","key":%s,"quantity":%d,"total_cents":%d,"digest":"%016x","versions":[%s]%s,"receipt":"Order %1$s: %3$d x %s, %4$d cents"}
                 """.formatted(order, Long.toUnsignedString(key), quantity, sale.totalCents(), sale.digest(),
                 sale.versions().stream().map(Long::toUnsignedString).collect(Collectors.joining(",")), dataVersion, sale.venue());
+        compute();
         // This stands for the rest of a checkout's work.
         for (long left; (left = done - System.nanoTime()) > 0; ) {
             LockSupport.parkNanos(left);
@@ -92,6 +95,15 @@ public final class Checkout extends AbstractHandler {
             payments.pay(order, buyer, sale.totalCents(), isSample);
         }
         return answer;
+    }
+
+    /** Real work on a core: each step needs the one before. */
+    private void compute() {
+        int x = computed | 1;
+        for (long n = 0; n < settings.steps; n++) {
+            x = (x ^ x >>> 15) * 0x2c1b3c6d;
+        }
+        computed = x;
     }
 
     /** Returns the way to the body's members, or with no body to the query's. */

@@ -10,9 +10,11 @@ final class Settings {
     static final int DETAIL_BYTES = 2048;
     /** The standard normal's 99th percentile. */
     private static final double Z99 = 2.326347874;
+    /** How many steps of computing count as a millisecond of COMPUTE_MS. */
+    private static final int STEPS_PER_MILLI = 700_000;
 
     final int port, offers, showOffers, randomWords, sealWords, lookups, writes;
-    final long seed, version;
+    final long seed, version, steps;
     /** The offers in a million that each of the latest versions changed. */
     final long[] changes;
     final String paymentsUrl;
@@ -37,6 +39,7 @@ final class Settings {
                 .filter(field -> !field.isEmpty()).mapToLong(Long::parseUnsignedLong).toArray();
         paymentsUrl = env.getOrDefault("PAYMENTS_URL", "");
         callees = Arrays.stream(env.getOrDefault("CALLS", "").split(" ")).filter(url -> !url.isEmpty()).map(URI::create).toList();
+        steps = (long) (number(env, "COMPUTE_MS", 0) * STEPS_PER_MILLI);
         meanMillis = number(env, "SERVICE_MS", 0);
         double p99 = number(env, "SERVICE_P99_MS", 0);
         sigma = p99 > meanMillis && meanMillis > 0 ? Z99 - Math.sqrt(Math.max(Z99 * Z99 - 2 * Math.log(p99 / meanMillis), 0)) : 0;

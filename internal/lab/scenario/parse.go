@@ -178,7 +178,7 @@ var functionName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 func parseFunction(v value, fleet Fleet) Function {
 	v.name = "a function"
 	v.mapping("name", "runtime", "concurrency", "heap_mb", "incompressible", "working_set", "cold_start_s", "service_ms", "service_p99_ms",
-		"payment_ms", "lookups", "writes", "request_kb", "quota", "priority", "calls", "start", "traffic")
+		"compute_ms", "payment_ms", "lookups", "writes", "request_kb", "quota", "priority", "calls", "start", "traffic")
 	f := Function{
 		Name:           v.key("name").required().text(""),
 		Concurrency:    v.key("concurrency").integer(0, 1, MaxConcurrency),
@@ -188,6 +188,7 @@ func parseFunction(v value, fleet Fleet) Function {
 		ColdStart:      v.key("cold_start_s").duration(time.Second, 4, 0),
 		Service:        v.key("service_ms").required().duration(time.Millisecond, 1, 0.001),
 		ServiceP99:     v.key("service_p99_ms").duration(time.Millisecond, 0, 0.001),
+		Compute:        v.key("compute_ms").duration(time.Millisecond, 0, 0),
 		Payment:        v.key("payment_ms").duration(time.Millisecond, 0, 0),
 		Lookups:        v.key("lookups").integer(20, 0, 10_000),
 		Writes:         v.key("writes").integer(0, 0, 10_000),
@@ -212,6 +213,9 @@ func parseFunction(v value, fleet Fleet) Function {
 	// No log-normal has a 99th percentile above exp(2.326²/2) times its mean.
 	if f.ServiceP99 != 0 && (f.ServiceP99 < f.Service || float64(f.ServiceP99) > 14.9*float64(f.Service)) {
 		v.key("service_p99_ms").failf("service_p99_ms must be from 1 to 14.9 times service_ms, or no log-normal fits both")
+	}
+	if f.Compute > f.Service {
+		v.key("compute_ms").failf("compute_ms is a part of service_ms, so it cannot be more")
 	}
 	if f.Payment > maxPayment {
 		v.key("payment_ms").failf("payment_ms may be at most %d, since the checkout gives up on a payment after 5 s", maxPayment.Milliseconds())

@@ -61,6 +61,7 @@ type Function struct {
 	ColdStart      time.Duration
 	Service        time.Duration // the mean
 	ServiceP99     time.Duration // 0 means that every request takes Service
+	Compute        time.Duration // of Service, this much is work on a core
 	Payment        time.Duration // the mean of a call to the payment provider, on top of Service; 0 means no call
 	Lookups        int
 	Writes         int

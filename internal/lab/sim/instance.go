@@ -147,10 +147,11 @@ func (l *lane) run() {
 		l.finishing = true
 		l.runs++
 		mapping := time.Duration(float64(d.fn.costs.FirstRunCPU) / math.Sqrt(float64(l.runs)))
+		work := d.fn.costs.InstanceCPU + mapping + d.fn.Compute
 		took = l.serviceTime() + d.hardware.slowed(d.fn.costs.HandOver+mapping)
-		took += d.compute(d.machine, d.fn.costs.InstanceCPU+mapping, instanceWakes)
+		took += d.compute(d.machine, work, instanceWakes)
 		if l.job != nil {
-			d.computed += d.hardware.slowed(d.fn.costs.InstanceCPU + mapping)
+			d.computed += d.hardware.slowed(work)
 		}
 	}
 	d.inSite(d.now+took, l)
@@ -189,6 +190,7 @@ func (l *lane) serviceTime() time.Duration {
 	if d.fn.ServiceP99 > took {
 		took = d.fn.ServiceTime(d.random.NormFloat64())
 	}
+	took = max(took, d.hardware.slowed(d.fn.Compute))
 	if d.fn.Payment > 0 && l.job != nil {
 		took += d.fn.PaymentTime(d.random.NormFloat64()) + l.outboundTime()
 	}
