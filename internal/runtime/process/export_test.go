@@ -49,11 +49,37 @@ func IsClone(of runtime.Instance) bool {
 
 // StopConnectionsAging keeps an instance's connections however slow the test is. It must not have had a request yet.
 func StopConnectionsAging(of runtime.Instance) {
+	now := time.Now()
+	keptOf(of).now = func() time.Time { return now }
+}
+
+func keptOf(of runtime.Instance) *keepAlive {
 	if r, ok := of.(replica); ok {
 		of = r.Instance
 	}
-	now := time.Now()
-	of.(*instance).kept.now = func() time.Time { return now }
+	return of.(*instance).kept
+}
+
+// AwaitReceipts waits for that of the connection which was used last, if it was kept.
+func AwaitReceipts(of runtime.Instance, limit time.Duration) { keptOf(of).awaitReceipt(limit) }
+
+func (k *keepAlive) awaitReceipt(limit time.Duration) {
+	owed := func() bool {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if len(k.idle) == 0 {
+			return false
+		}
+		last := &k.idle[len(k.idle)-1]
+		if !k.hear(last) {
+			last.Close() // so that take finds it unsound too
+			return false
+		}
+		return last.owed != ""
+	}
+	for began := time.Now(); owed() && time.Since(began) < limit; {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // JudgeTimeout returns what a replica makes of a request that has run past its timeout.

@@ -54,7 +54,8 @@ func newKeeper(t *testing.T) *keeper {
 		t.Fatal(err)
 	}
 	k := &keeper{t: t, requests: make(chan received, 8)}
-	k.maxBodyBytes, k.kept = 100, &keepAlive{now: func() time.Time { return time.Unix(1, k.elapsed.Load()) }}
+	k.maxBodyBytes, k.kept = 100, newKeepAlive("on", 1)
+	k.kept.now = func() time.Time { return time.Unix(1, k.elapsed.Load()) }
 	t.Cleanup(func() { listener.Close(); k.kept.end() })
 	k.dial = func(time.Time) (connection, error) {
 		k.dials++

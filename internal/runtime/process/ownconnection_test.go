@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/runtime/process"
-	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
 
 func TestHandlerThatKeepsItsSocketCostsTheNextBuyerNothing(t *testing.T) {
@@ -16,7 +15,6 @@ require('http').createServer((request, response) => {
   response.writeHead(200, { 'Content-Length': 2 }).write('ok');
   if (request.url !== '/linger') response.end();
 }).listen(8080);`)
-	delete(fn.Env, reseed.EchoSwitch)
 	s := packaged(t, fn, artifact)
 	in := s.replica(s.whole())
 	process.StopConnectionsAging(in)

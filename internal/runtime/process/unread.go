@@ -52,10 +52,22 @@ var rejections = []int{http.StatusBadRequest, http.StatusRequestURITooLong, http
 // A framing is what an answer's header says of its end, and of its connection.
 type framing struct {
 	echoed     bool // it has the request's id
+	promises   bool // and says that a receipt may follow
+	foreign    bool // it has another id
 	goesOn     bool // the connection can carry another request
 	rejection  int  // the status, if it is among rejections and ends the connection
 	unframed   bool // only the connection's end ends the body
 	couldChunk bool // the server speaks HTTP/1.1
+}
+
+// noteEcho takes a value of echoHeader, and the request's id, which may be empty.
+func (f *framing) noteEcho(value, id string) {
+	returned, promises := strings.CutSuffix(value, promise)
+	if id != "" && returned == id {
+		f.echoed, f.promises = true, promises
+	} else {
+		f.foreign = true
+	}
 }
 
 // readsOneRequest reports whether the server is known to take one request from a connection, with all of

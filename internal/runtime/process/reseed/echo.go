@@ -5,13 +5,13 @@ import (
 	"path"
 )
 
-// The agents for Node.js and Java also have a server return each request's id, so that its
-// connections can be kept. A replica gets that part alone, with no preloaded library.
+// The agents for Node.js and Java also have a server send a receipt after each answer, so that its
+// connections can be used again. A replica gets that part alone, with no preloaded library.
 
 const (
 	// EchoDir holds that part, in a replica's root folder.
 	EchoDir = "etc/forktree-echo"
-	// EchoSwitch is the variable that has connections kept if it is "on". If it is "off", a replica does not get that part.
+	// EchoSwitch is the variable that keeps connections even with no receipts if it is "on". If it is "off", none is kept, and a replica does not get that part.
 	EchoSwitch = "FORKTREE_KEEP_ALIVE"
 
 	// NodeEcho and JavaEcho are the options that load it.

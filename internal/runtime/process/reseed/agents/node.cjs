@@ -2,7 +2,11 @@
 // A failure leaves the program running, and a deploy finds that no agent is at work in it.
 'use strict';
 if (!process.versions.bun && !process.versions.deno) {
-  require('./echo.cjs');
+  try {
+    require('./echo.cjs');
+  } catch {
+    // Before Node.js 16, each request gets a connection of its own.
+  }
   require('./heaps.cjs');
   try {
     require('./generators.cjs');

@@ -57,11 +57,11 @@ public final class Agent implements ClassFileTransformer {
         if (!outcomes.containsKey(name) || outcomes.get(name) != null) {
             throw new IllegalStateException(name + " is not patched: " + outcomes.getOrDefault(name, null));
         }
-        open(jvm, loaded);
+        open(jvm, loaded, loaded.getPackage().getName(), Agent.class);
     }
 
-    /** Opens a class's package to this one alone. It is by reflection, since Java 8 has no modules. */
-    private static void open(Instrumentation jvm, Class<?> target) throws ReflectiveOperationException {
+    /** Opens a package of the target's module to that of the reader alone. It is by reflection, since Java 8 has no modules. */
+    static void open(Instrumentation jvm, Class<?> target, String name, Class<?> reader) throws ReflectiveOperationException {
         Class<?> module;
         try {
             module = Class.forName("java.lang.Module");
@@ -69,8 +69,8 @@ public final class Agent implements ClassFileTransformer {
             return;
         }
         Object theirs = Class.class.getMethod("getModule").invoke(target);
-        Set<?> ours = Collections.singleton(Class.class.getMethod("getModule").invoke(Agent.class));
-        Map<?, ?> none = Collections.emptyMap(), opens = Collections.singletonMap(target.getPackage().getName(), ours);
+        Set<?> ours = Collections.singleton(Class.class.getMethod("getModule").invoke(reader));
+        Map<?, ?> none = Collections.emptyMap(), opens = Collections.singletonMap(name, ours);
         Instrumentation.class.getMethod("redefineModule", module, Set.class, Map.class, Map.class, Set.class, Map.class)
                 .invoke(jvm, theirs, ours, none, opens, Collections.emptySet(), none);
     }

@@ -16,9 +16,9 @@ import java.util.Map;
 final class Patch {
     static final String FIELD = "forktree$generation";
 
-    private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3, ECHO = 4;
-    private static final int LCONST_1 = 0x0a, ALOAD_0 = 0x2a, LRETURN = 0xad, RETURN = 0xb1,
-            GETFIELD = 0xb4, PUTFIELD = 0xb5, INVOKESTATIC = 0xb8;
+    private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3, ECHO = 4, ECHO_AFTER = 5, ECHO_ARGUMENT = 6;
+    private static final int LCONST_1 = 0x0a, ALOAD_0 = 0x2a, ALOAD_2 = 0x2c, ASTORE_2 = 0x4d, LRETURN = 0xad, RETURN = 0xb1,
+            GETFIELD = 0xb4, PUTFIELD = 0xb5, INVOKESTATIC = 0xb8, CHECKCAST = 0xc0;
     private static final int UTF8 = 1, LONG = 5, DOUBLE = 6, CLASS = 7, FIELDREF = 9, METHODREF = 10, NAME_AND_TYPE = 12;
     /** The bytes that follow each tag in the constant pool. */
     private static final int[] CONSTANT_SIZES = {0, 0, 0, 4, 4, 8, 8, 2, 2, 4, 4, 4, 4, 0, 0, 3, 2, 4, 4, 2, 2};
@@ -51,8 +51,22 @@ final class Patch {
 
     /** Passes the object to a method of Echo. */
     Patch echoBefore(String method, String callee) {
+        return echo(method, ECHO, callee);
+    }
+
+    /** Does the same before the method's last return. */
+    Patch echoAfter(String method, String callee) {
+        return echo(method, ECHO_AFTER, callee);
+    }
+
+    /** Passes the second argument through a method of Echo. Both arguments must be objects. */
+    Patch echoSecondArgument(String method, String callee) {
+        return echo(method, ECHO_ARGUMENT, callee);
+    }
+
+    private Patch echo(String method, int kind, String callee) {
         owner = "forktree/Echo";
-        return edit(method, ECHO, callee);
+        return edit(method, kind, callee);
     }
 
     /** Passes the result, a long, through a method of Generators. */
@@ -82,7 +96,7 @@ final class Patch {
 
         int name = text(FIELD), type = text("J"), fields = u2();
         field = constant(FIELDREF, self, constant(NAME_AND_TYPE, name, type));
-        boolean needsField = !Arrays.asList(FILTER, ECHO).containsAll(edits.values());
+        boolean needsField = !Arrays.asList(FILTER, ECHO, ECHO_AFTER, ECHO_ARGUMENT).containsAll(edits.values());
         copyMembers(body.u2(needsField ? fields + 1 : fields), fields);
         if (needsField) {
             body.u2(PRIVATE_TRANSIENT_SYNTHETIC, name, type, 0);
@@ -138,10 +152,18 @@ final class Patch {
             edited.u1(ALOAD_0, INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;)V"));
             shift = edited.size();
             edited.write(code);
+        } else if (kind == ECHO_ARGUMENT) {
+            String type = method.split(";")[1].substring(1);
+            edited.u1(ALOAD_2, INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;)Ljava/lang/Object;"));
+            edited.u1(CHECKCAST).u2(constant(CLASS, text(type))).u1(ASTORE_2);
+            shift = edited.size();
+            edited.write(code);
         } else if (last == (kind == FILTER ? LRETURN : RETURN)) { // a jump to the return now lands on what precedes it
             edited.write(code, 0, code.length - 1);
             if (kind == FILTER) {
                 edited.u1(INVOKESTATIC).u2(callee(method, "(J)J"));
+            } else if (kind == ECHO_AFTER) {
+                edited.u1(ALOAD_0, INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;)V"));
             } else if (kind == WATCH) {
                 edited.u1(ALOAD_0, LCONST_1, PUTFIELD).u2(field);
             } else {

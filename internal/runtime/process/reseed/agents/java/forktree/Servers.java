@@ -6,10 +6,9 @@ import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
 import java.util.jar.JarFile;
 
-/** Patches HTTP servers as they are loaded, so that they call {@link Echo} before they write an answer's header. */
+/** Patches HTTP servers as they are loaded, so that they call {@link Echo} before an answer's header and after its end. */
 final class Servers implements ClassFileTransformer {
-    private static final String JDK = "sun/net/httpserver/HttpExchangeImpl", JETTY = "org/eclipse/jetty/server/HttpConnection",
-            JETTY_SEND = "send(Lorg/eclipse/jetty/http/MetaData$Response;ZLjava/nio/ByteBuffer;ZLorg/eclipse/jetty/util/Callback;)V";
+    private static final String JDK = "sun/net/httpserver/";
 
     private final Instrumentation jvm;
 
@@ -24,16 +23,15 @@ final class Servers implements ClassFileTransformer {
             return null;
         }
         try {
-            if (name.equals(JDK) && Servers.class.getClassLoader() != null) { // in a replica
+            if (name.startsWith(JDK) && Servers.class.getClassLoader() != null) { // in a replica
                 String jar = Servers.class.getProtectionDomain().getCodeSource().getLocation().getPath();
                 jvm.appendToBootstrapClassLoaderSearch(new JarFile(jar));
             }
             Class<?> echo = Class.forName("forktree.Echo", false, loader); // not every loader lets its classes see the agent's
-            byte[] patched = patch.verified().apply(original);
-            if (name.equals(JETTY)) {
-                echo.getMethod("renewsJettyOf", ClassLoader.class).invoke(null, loader);
+            if (name.startsWith(JDK)) {
+                Agent.open(jvm, Class.forName("com.sun.net.httpserver.HttpServer", false, loader), "sun.net.httpserver", echo);
             }
-            return patched;
+            return patch.verified().apply(original);
         } catch (IOException | ReflectiveOperationException e) {
             return null; // each request gets a connection of its own
         }
@@ -42,14 +40,18 @@ final class Servers implements ClassFileTransformer {
     private static Patch patchFor(String name) {
         switch (name) {
             case "org/apache/coyote/http11/Http11Processor":
-                return new Patch().echoBefore("prepareResponse()V", "tomcat");
+                return new Patch().echoBefore("prepareResponse()V", "tomcat").echoAfter("endRequest()V", "tomcatEnded");
             case "org/eclipse/jetty/server/Response":
                 return new Patch().echoBefore("newResponseMetaData()Lorg/eclipse/jetty/http/MetaData$Response;", "jetty");
-            case JETTY:
-                return new Patch().echoBefore("onCompleted()V", "renewJetty").echoBefore("fillRequestBuffer()I", "checkJetty")
-                        .echoBefore("abort(Ljava/lang/Throwable;)V", "checkJetty").echoBefore(JETTY_SEND, "checkJetty");
-            case JDK:
+            case "org/eclipse/jetty/server/HttpConnectionFactory":
+                return new Patch().echoSecondArgument(
+                        "newConnection(Lorg/eclipse/jetty/server/Connector;Lorg/eclipse/jetty/io/EndPoint;)Lorg/eclipse/jetty/io/Connection;", "lendJetty");
+            case "org/eclipse/jetty/server/HttpConnection":
+                return new Patch().echoBefore("onCompleted()V", "renewJetty");
+            case JDK + "HttpExchangeImpl":
                 return new Patch().echoBefore("sendResponseHeaders(IJ)V", "jdk");
+            case JDK + "ServerImpl$Exchange":
+                return new Patch().echoAfter("run()V", "jdkEnded");
             default:
                 return null;
         }
