@@ -36,7 +36,7 @@ type Options struct {
 	Extras backoffice.Extras
 	// Checkout is the root of forktree's source; see FindCheckout.
 	Checkout string
-	// Out receives report.json, report.html, events.jsonl and logs/.
+	// Out receives report.json, report.html, time.md, events.jsonl and logs/.
 	Out string
 	// Progress is told what is happening, for people to read.
 	Progress io.Writer
@@ -168,6 +168,7 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 	r.console.step("offering the load for %v", r.Scenario.Duration())
 	r.tasks.Go(func() { r.sampleLinks(ctx, samples) })
 	r.awaited(func() { r.sampleWindow(ctx, samples) })
+	r.awaited(func() { samples.time.CPUSpans = FollowCores(ctx, r.Scenario, r.zero, &r.cpu, r.groups) })
 	r.awaited(func() { r.profile(ctx) })
 	r.awaited(func() { r.fireEvents(ctx) })
 	if r.power != nil {

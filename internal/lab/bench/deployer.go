@@ -56,6 +56,16 @@ type Published struct {
 	Ended     time.Time `json:"ended"`
 }
 
+// WireBytes is the size of a function's first image.
+func WireBytes(published []Published, function string) int64 {
+	for _, p := range published {
+		if p.Function == function {
+			return p.WireBytes
+		}
+	}
+	return 0
+}
+
 // A release is a publish event as it is carried out.
 type release struct {
 	scenario.Release

@@ -17,6 +17,7 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 	}
 	o := r.seen
 	o.Network, o.CPUPct, o.IdleBytes = r.network(s), s.cpuPct, s.idle
+	o.Time, o.Outages = &s.time, verdict.Outages(r.zero)
 	for _, status := range r.watcher.everyLife() {
 		if intake := r.intakes[status.Name]; intake != nil {
 			intake.Count(status)
@@ -75,6 +76,14 @@ func (r *run) observeFunction(name string, s *samples, census check.Census) repo
 		}
 	}
 	o.Tree = r.tree(wholeImages(s.statuses, name), events, census)
+	byNode := map[string][]report.LoggedEvent{}
+	for _, e := range events {
+		byNode[e.LoggedBy] = append(byNode[e.LoggedBy], e)
+	}
+	o.Staffing, o.WireBytes = map[string]report.Staffing{}, WireBytes(r.deployer.Published(), name)
+	for node, own := range byNode {
+		o.Staffing[node] = report.StaffingOf(r.Scenario, own, r.zero)
+	}
 	scored := slices.DeleteFunc(events, func(e report.LoggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
 	o.Forks, o.Orphans = report.CountForks(scored), report.CountOrphans(scored)
 	o.Placements, o.CloneMS = report.ListPlacements(scored), report.CloneTimes(scored)

@@ -7,6 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/peer/linkmodel"
 )
 
@@ -23,6 +24,7 @@ type samples struct {
 	cpuSeconds map[string]float64
 	cpuPct     float64
 	idle       []int64 // bytes
+	time       report.TimeObservations
 
 	links []report.LinkSample
 }
@@ -33,24 +35,42 @@ func (r *run) baseline(ctx context.Context) *samples {
 	return &samples{statuses: statuses, flows: r.flows(), staged: map[string]int{}, executions: map[string]int64{}}
 }
 
+// Early is how long before the scored window's ends its readings are taken, since the generator's process may end with it.
+const Early = 10 * time.Millisecond
+
+// groups are those of the running nodes' processes.
+func (r *run) groups() (groups []int) {
+	for _, n := range r.cluster.Nodes {
+		if n.Running() {
+			groups = append(groups, n.PID())
+		}
+	}
+	return groups
+}
+
+func (r *run) nodeWork(cpu host.CPUReading) map[string]report.NodeWork {
+	work := map[string]report.NodeWork{}
+	for _, status := range r.watcher.everyLife() { // the latest comes last
+		work[status.Name] = NodeWork(r.cluster.Node(status.Name).PID(), status, cpu)
+	}
+	return work
+}
+
+// FollowCores reads the meter all through the scored window.
+func FollowCores(ctx context.Context, s *scenario.Scenario, zero time.Time, meter *host.CPUMeter, groups func() []int) []host.CPUUse {
+	return meter.Follow(ctx, zero.Add(s.Score.From-Early), zero.Add(s.Score.To), report.CPUSpan(s), groups)
+}
+
 // sampleWindow takes readings at both ends of the scored window.
 func (r *run) sampleWindow(ctx context.Context, s *samples) {
-	// A little early, since the generator's process may end with the window.
-	const early = 10 * time.Millisecond
 	read := func() (host.CPUReading, map[string]*apiv1.NodeStatusResponse) {
-		var groups []int
-		for _, n := range r.cluster.Nodes {
-			if n.Running() {
-				groups = append(groups, n.PID())
-			}
-		}
-		return r.cpu.Read(groups), r.watcher.refresh(ctx, r.upNodes(), lookPatience, false)
+		return r.cpu.Read(r.groups()), r.watcher.refresh(ctx, r.upNodes(), lookPatience, false)
 	}
-	if !r.until(ctx, r.Scenario.Score.From-early) {
+	if !r.until(ctx, r.Scenario.Score.From-Early) {
 		return
 	}
 	first, statuses := read()
-	atStart := statuses
+	workBefore, atStart := r.nodeWork(first), statuses
 	if r.Scenario.Score.From == 0 {
 		atStart = s.statuses // on a busy machine, those just read may show what the load has brought about
 	}
@@ -59,11 +79,15 @@ func (r *run) sampleWindow(ctx context.Context, s *samples) {
 		s.executions[f.Name] = -int64(r.totals(f.Name).executed)
 	}
 	s.idle = r.weighIdleNodes(statuses)
-	if !r.until(ctx, r.Scenario.Score.To-early) {
+	if !r.until(ctx, r.Scenario.Score.To-Early) {
 		return
 	}
 	last, _ := read()
 	s.cpuSeconds, s.cpuPct = last.Since(first)
+	s.time.CPU, s.time.Nodes = last.UseSince(first), r.nodeWork(last)
+	for node, work := range s.time.Nodes {
+		s.time.Nodes[node] = WorkBetween(workBefore[node], work, s.time.CPU)
+	}
 	for _, f := range r.Scenario.Functions {
 		s.executions[f.Name] += int64(r.totals(f.Name).executed)
 	}

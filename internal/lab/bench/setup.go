@@ -280,7 +280,7 @@ func (r *run) prepareOut() (err error) {
 	if r.Out, err = filepath.Abs(r.Out); err != nil {
 		return err
 	}
-	for _, pattern := range []string{"report.json", "report.html", eventsFile, logsDir + "/s*-n*.log", profilesDir + "/s*-n*.prof"} {
+	for _, pattern := range []string{"report.json", "report.html", "time.md", eventsFile, logsDir + "/s*-n*.log", profilesDir + "/s*-n*.prof"} {
 		stale, _ := filepath.Glob(filepath.Join(r.Out, pattern))
 		for _, path := range stale {
 			os.Remove(path)

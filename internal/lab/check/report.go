@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
 // AddTo enters the verdict in what a report is made from.
@@ -21,6 +22,23 @@ func (v Verdict) AddTo(o *report.Observations) {
 	for _, violation := range v.Violations {
 		o.Violations = append(o.Violations, violation.String())
 	}
+}
+
+// Outages returns the kills and pauses, with times that count from zero.
+func (v Verdict) Outages(zero time.Time) report.Outages {
+	outages := report.Outages{}
+	for _, f := range v.Faults {
+		down := scenario.Window{From: f.Began.Sub(zero), To: report.Forever}
+		if !f.Ended.IsZero() {
+			down.To = f.Ended.Sub(zero)
+		}
+		for _, node := range f.Nodes {
+			if f.Kind == Kill || f.Kind == Pause {
+				outages[node] = append(outages[node], down)
+			}
+		}
+	}
+	return outages
 }
 
 // OverTime has a sample for every change. It counts a process from

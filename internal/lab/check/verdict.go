@@ -74,6 +74,7 @@ type Verdict struct {
 	Automatic AutomaticScaleOuts `json:"automatic_scale_outs"`
 	PeakLinks int                `json:"peak_links"`
 	Instances map[string]Census  `json:"-"` // by function
+	Faults    []Fault            `json:"-"`
 }
 
 // Kept reports whether no promise was broken.
@@ -97,7 +98,7 @@ func (v Verdict) String() string {
 // Judge checks every promise against the histories of one run's machines.
 func Judge(histories ...History) Verdict {
 	h := merge(histories)
-	v := Verdict{Unchecked: h.Unchecked}
+	v := Verdict{Unchecked: h.Unchecked, Faults: h.Faults}
 	v.Counts = map[Promise]int{PublishedTwice: 0, OneSnapshot: 0, OneResponse: 0, ScaleOutEnds: 0, Quota: 0, LinkSlots: 0}
 	v.merge(h.Found)
 	v.Instances = takeCensus(&h, &v.Findings)

@@ -43,7 +43,7 @@ func TestRecordsAreComparedOnTheFleetsClock(t *testing.T) {
 			summaries[0].History.Faults = record.Faults
 			summaries[0].History.Ended = broke.Add(time.Hour)
 			summaries[1].History.Unanswered = []check.Unanswered{{Node: "s0-n0", Outcome: check.Broken, Requests: 1, Sent: broke, Ended: broke}}
-			result, err := Merge(s, summaries, nil)
+			result, err := Merge(s, summaries, nil, 0)
 			if err != nil {
 				t.Fatal(err)
 			}

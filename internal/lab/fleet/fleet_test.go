@@ -87,7 +87,7 @@ func TestMergeJudgesTheWholeFleet(t *testing.T) {
 			if fault, err := ParseFault(c.fault); err == nil {
 				faults = append(faults, fault)
 			}
-			result, err := Merge(s, c.change(summaries), faults)
+			result, err := Merge(s, c.change(summaries), faults, 0)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -102,7 +102,7 @@ func TestMergeJudgesTheWholeFleet(t *testing.T) {
 func TestMergeRefusesAnotherRun(t *testing.T) {
 	s, summaries := quietRun(t)
 	summaries[1].Start = summaries[1].Start.Add(time.Hour)
-	if _, err := Merge(s, summaries, nil); err == nil {
+	if _, err := Merge(s, summaries, nil, 0); err == nil {
 		t.Error("summaries of two runs were merged")
 	}
 }
@@ -110,14 +110,14 @@ func TestMergeRefusesAnotherRun(t *testing.T) {
 func TestMergeRefusesTwoPolicies(t *testing.T) {
 	s, summaries := quietRun(t)
 	summaries[1].Policy = "cold"
-	if _, err := Merge(s, summaries, nil); err == nil {
+	if _, err := Merge(s, summaries, nil, 0); err == nil {
 		t.Error("a run with two policies was reported under one")
 	}
 }
 
 func TestMergeRefusesAFaultOnNoNode(t *testing.T) {
 	s, summaries := quietRun(t)
-	if _, err := Merge(s, summaries, []OperatorFault{{Do: "kill", Nodes: []string{"s0-n0", "edge1"}}}); err == nil {
+	if _, err := Merge(s, summaries, []OperatorFault{{Do: "kill", Nodes: []string{"s0-n0", "edge1"}}}, 0); err == nil {
 		t.Error("the report lists a fault that can have hit nothing")
 	}
 }

@@ -288,6 +288,7 @@ func (m *machine) play(ctx context.Context) error {
 	if m.process != nil {
 		tasks.Go(func() { m.watch(limited) })
 		tasks.Go(func() { m.sampleWindow(limited) })
+		tasks.Go(func() { m.followCores(limited) })
 		tasks.Go(func() { m.followPublishes(limited) })
 		tasks.Go(func() { m.keepJournal(limited) })
 	}

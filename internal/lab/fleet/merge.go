@@ -13,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
@@ -53,8 +54,9 @@ type merger struct {
 	seen      report.Observations
 }
 
-// Merge judges the promises over the whole fleet, and scores the run.
-func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*report.Report, error) {
+// Merge judges the promises over the whole fleet, and scores the run. floor is the least time that
+// a copy can take, or 0 to go by the scenario's links.
+func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault, floor time.Duration) (*report.Report, error) {
 	at := slices.IndexFunc(summaries, func(one Summary) bool { return one.Conducted })
 	if at < 0 {
 		return nil, errors.New("the summary of the machine that conducted is missing")
@@ -82,6 +84,7 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 	verdict := m.judge(faults)
 	verdict.AddTo(&m.seen)
 	m.auditCharges()
+	m.seen.Outages, m.seen.Time = verdict.Outages(m.conductor.Start), m.time(floor)
 	m.seen.Functions = map[string]report.FunctionObservations{}
 	for _, f := range s.Functions {
 		m.seen.Functions[f.Name] = m.function(f.Name, verdict.Instances[f.Name])
@@ -103,6 +106,23 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 	result := report.Build(s, tally, m.seen)
 	result.Host.CPUSeconds = cpuSeconds
 	return result, nil
+}
+
+func (m *merger) time(floor time.Duration) *report.TimeObservations {
+	t := &report.TimeObservations{Nodes: map[string]report.NodeWork{}, LeastCopyTime: floor}
+	for _, one := range m.summaries {
+		if one.Node != "" {
+			t.Nodes[one.Node] = one.Work
+		}
+		t.CPU.Add(one.CPU)
+		for i, use := range one.CPUSpans {
+			if i == len(t.CPUSpans) {
+				t.CPUSpans = append(t.CPUSpans, host.CPUUse{})
+			}
+			t.CPUSpans[i].Add(use)
+		}
+	}
+	return t
 }
 
 func (m *merger) note(format string, args ...any) {
@@ -299,7 +319,7 @@ func (m *merger) network() (network report.Network) {
 
 func (m *merger) function(name string, census check.Census) report.FunctionObservations {
 	start := m.conductor.Start
-	o := report.FunctionObservations{Instances: census.OverTime(start)}
+	o := report.FunctionObservations{Instances: census.OverTime(start), Staffing: map[string]report.Staffing{}, WireBytes: bench.WireBytes(m.conductor.Published, name)}
 	byNode := map[string]check.Census{}
 	for _, p := range census {
 		byNode[p.Node] = append(byNode[p.Node], p)
@@ -314,6 +334,7 @@ func (m *merger) function(name string, census check.Census) report.FunctionObser
 	for _, one := range m.summaries {
 		f := one.Functions[name]
 		intakes, o.CloneMS = append(intakes, &one.Intake), append(o.CloneMS, f.CloneMS...)
+		o.Staffing[one.Node] = f.Staffing
 		o.Executions += one.Executions[name]
 		o.Forks.Local, o.Forks.Lazy, o.Forks.Full = o.Forks.Local+f.Forks.Local, o.Forks.Lazy+f.Forks.Lazy, o.Forks.Full+f.Forks.Full
 		o.Forks.Cold += f.Forks.Cold

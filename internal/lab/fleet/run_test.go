@@ -94,7 +94,7 @@ func rehearse(t *testing.T, s *scenario.Scenario) *report.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := Merge(s, summaries, nil)
+	result, err := Merge(s, summaries, nil, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

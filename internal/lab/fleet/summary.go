@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/telemetry/event"
@@ -68,6 +69,9 @@ type Summary struct {
 	Executions map[string]int64   `json:"executions,omitempty"`
 	CPUPct     float64            `json:"cpu_pct"`
 	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
+	CPU        host.CPUUse        `json:"cpu,omitzero"`
+	CPUSpans   []host.CPUUse      `json:"cpu_spans,omitempty"`
+	Work       report.NodeWork    `json:"work,omitzero"`
 }
 
 // A Hit says that the scenario's event of that index struck the machine's node.
@@ -86,9 +90,10 @@ type Flow struct {
 
 // A NodeFunction is what a node did for one function.
 type NodeFunction struct {
-	Forks   report.Forks   `json:"forks"`
-	Orphans report.Orphans `json:"orphans"`
-	CloneMS []float64      `json:"clone_ms,omitempty"`
+	Forks    report.Forks    `json:"forks"`
+	Orphans  report.Orphans  `json:"orphans"`
+	CloneMS  []float64       `json:"clone_ms,omitempty"`
+	Staffing report.Staffing `json:"staffing,omitzero"`
 
 	Placements []report.Placement `json:"placements,omitempty"` // that the node made as a planner
 	Orders     map[string]float64 `json:"orders,omitempty"`     // the same; see report.Orders
@@ -153,13 +158,14 @@ func (m *machine) summarize(finish func() check.History) {
 	m.steadyHistory(&s.History)
 	s.Launched, s.SawAll = m.steady(s.Launched), m.steady(s.SawAll)
 
-	events = slices.DeleteFunc(events, func(e event.Event) bool { return e.Time.Before(s.Start) })
-	s.Events, s.Functions = events[:min(len(events), mostEvents)], map[string]NodeFunction{}
+	s.Functions = map[string]NodeFunction{}
 	for _, f := range m.Scenario.Functions {
 		if m.Node != NoNode {
 			s.Functions[f.Name] = m.observe(f.Name, events)
 		}
 	}
+	events = slices.DeleteFunc(events, func(e event.Event) bool { return e.Time.Before(s.Start) })
+	s.Events = events[:min(len(events), mostEvents)]
 }
 
 // steadyHistory puts this machine's own readings on the fleet's clock.
@@ -205,6 +211,8 @@ func (m *machine) observe(function string, events []event.Event) (f NodeFunction
 			own = append(own, report.LoggedEvent{LoggedBy: self.Name, Event: e})
 		}
 	}
+	f.Staffing = report.StaffingOf(m.Scenario, own, m.summary.Start)
+	own = slices.DeleteFunc(own, func(e report.LoggedEvent) bool { return e.Time.Before(m.summary.Start) })
 	f.Orders = report.Orders(own, m.summary.Start)
 	f.Holder = &report.Holder{Node: self.Name, Site: self.Site}
 	if !slices.Contains(m.summary.Roots, function) {

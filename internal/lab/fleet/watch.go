@@ -98,14 +98,8 @@ func (m *machine) takeBaseline(status *apiv1.NodeStatusResponse) {
 		for _, t := range status.GetDepot().GetTraffic() {
 			s.Flows = append(s.Flows, Flow{t.Snapshot, t.Peer, -t.SentBytes, -t.ReceivedBytes})
 		}
-		if status.GetLeadsPlanners() {
-			s.Roles = append(s.Roles, "lead planner")
-		} else if status.GetPlanner() == s.Node {
-			s.Roles = append(s.Roles, "planner")
-		}
-		if status.GetLeadsEtcd() {
-			s.Roles = append(s.Roles, "etcd leader")
-		} else if slices.Contains(m.Layout.voters(), m.Node) {
+		s.Roles = bench.Roles(status)
+		if !status.GetLeadsEtcd() && slices.Contains(m.Layout.voters(), m.Node) {
 			s.Roles = append(s.Roles, "etcd voter")
 		}
 	})
@@ -122,22 +116,23 @@ func wholeImages(status *apiv1.NodeStatusResponse) (functions []string) {
 
 // sampleWindow takes readings at both ends of the scored window.
 func (m *machine) sampleWindow(ctx context.Context) {
-	// A little early, since the generator's process may end with the window.
-	const early = 10 * time.Millisecond
-	if !m.until(ctx, m.Scenario.Score.From-early) {
+	if !m.until(ctx, m.Scenario.Score.From-bench.Early) {
 		return
 	}
 	m.profile(labnode.StartProfile)
-	first := m.cpu.Read([]int{m.process.pid()})
+	first := m.cpu.Read(m.groups())
 	status := m.askStatus(ctx)
 	staged, before := wholeImages(status), m.executions()
+	workBefore := m.work(first)
 	m.weighIfIdle(status)
-	if !m.until(ctx, m.Scenario.Score.To-early) {
+	if !m.until(ctx, m.Scenario.Score.To-bench.Early) {
 		return
 	}
 	m.profile(labnode.StopProfile)
-	last := m.cpu.Read([]int{m.process.pid()})
+	last := m.cpu.Read(m.groups())
 	m.askStatus(ctx)
+	work := bench.WorkBetween(workBefore, m.work(last), last.UseSince(first))
+	work.Machine = m.Layout.Hosts[m.Node]
 	executions := m.executions()
 	for function := range executions {
 		executions[function] -= before[function]
@@ -145,7 +140,27 @@ func (m *machine) sampleWindow(ctx context.Context) {
 	m.update(func(s *Summary) {
 		s.Staged, s.Executions = staged, executions
 		s.CPUSeconds, s.CPUPct = last.Since(first)
+		s.CPU, s.Work = last.UseSince(first), work
 	})
+}
+
+func (m *machine) groups() []int { return []int{m.process.pid()} }
+
+// work goes by the node's last answer.
+func (m *machine) work(cpu host.CPUReading) report.NodeWork {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.lives) == 0 {
+		return report.NodeWork{}
+	}
+	return bench.NodeWork(m.process.pid(), m.lives[len(m.lives)-1].status, cpu)
+}
+
+func (m *machine) followCores(ctx context.Context) {
+	if m.now() < m.Scenario.Score.From { // else it has lost power meanwhile
+		spans := bench.FollowCores(ctx, m.Scenario, m.zero, &m.cpu, m.groups)
+		m.update(func(s *Summary) { s.CPUSpans = spans })
+	}
 }
 
 // weighIfIdle records what a node with no instance has come to hold since before the deploys.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,15 +23,27 @@ type CPUMeter struct {
 	mu        sync.Mutex
 	nodes     map[int]nodeTicks // by process group
 	generated int64
+	strangers map[int]int // how often each other process has been looked at
 }
 
 type nodeTicks struct{ node, etcd, instances int64 }
 
 // A CPUReading is in ticks since each process, or the machine, started.
 type CPUReading struct {
-	byKind    map[string]int64
-	busy, all int64 // of the cores that this process may use
+	at      time.Time
+	byKind  map[string]int64
+	byGroup map[int]nodeTicks
+	cores   coreTicks
 }
+
+// coreTicks are those of the cores that this process may use.
+type coreTicks struct {
+	count                        int
+	worked, disk, withheld, idle int64
+}
+
+func (c coreTicks) busy() int64 { return c.worked + c.withheld }
+func (c coreTicks) all() int64  { return c.busy() + c.disk + c.idle }
 
 // Read takes the running nodes' process groups.
 func (m *CPUMeter) Read(groups []int) CPUReading {
@@ -42,25 +55,8 @@ func (m *CPUMeter) Read(groups []int) CPUReading {
 			fresh[group] = nodeTicks{node: stat.own, instances: stat.reaped}
 		}
 	}
-	var entries []os.DirEntry
 	if len(fresh) > 0 {
-		entries, _ = os.ReadDir("/proc")
-	}
-	for _, entry := range entries {
-		pid, err := strconv.Atoi(entry.Name())
-		if err != nil {
-			continue
-		}
-		group := GroupOf(pid)
-		if ticks, ours := fresh[group]; ours && pid != group {
-			stat, _ := readProcess(pid)
-			if isEtcd(pid) {
-				ticks.etcd += stat.own
-			} else {
-				ticks.instances += stat.own + stat.reaped
-			}
-			fresh[group] = ticks
-		}
+		m.addMembers(fresh)
 	}
 	if m.nodes == nil {
 		m.nodes = map[int]nodeTicks{}
@@ -70,26 +66,59 @@ func (m *CPUMeter) Read(groups []int) CPUReading {
 		m.generated = stat.own
 	}
 	harness, _ := readProcess(os.Getpid())
-	reading := CPUReading{byKind: map[string]int64{"generator": m.generated, "harness": harness.own}}
+	reading := CPUReading{at: time.Now(), byGroup: maps.Clone(m.nodes), cores: readCores(), byKind: map[string]int64{"generator": m.generated, "harness": harness.own}}
 	for _, ticks := range m.nodes {
 		reading.byKind["nodes"] += ticks.node
 		reading.byKind["etcd"] += ticks.etcd
 		reading.byKind["instances"] += ticks.instances
 	}
-	reading.busy, reading.all = readCores()
 	return reading
+}
+
+// addMembers adds each group's processes to its leader. Placing a process is dear, so one that has twice been of no group
+// is passed over. Once is not enough: it may have been between its fork and its joining a group.
+func (m *CPUMeter) addMembers(groups map[int]nodeTicks) {
+	entries, _ := os.ReadDir("/proc")
+	strangers := map[int]int{}
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		group := -1
+		if m.strangers[pid] < 2 {
+			group = GroupOf(pid)
+		}
+		ticks, ours := groups[group]
+		if !ours {
+			if _, known := m.nodes[group]; !known {
+				strangers[pid] = m.strangers[pid] + 1
+			}
+			continue
+		}
+		switch stat, _ := readProcess(pid); {
+		case pid == group:
+		case isEtcd(pid):
+			ticks.etcd += stat.own
+		default:
+			ticks.instances += stat.own + stat.reaped
+		}
+		groups[group] = ticks
+	}
+	m.strangers = strangers
 }
 
 // Since returns seconds by kind of process, and how busy the machine was.
 func (r CPUReading) Since(earlier CPUReading) (seconds map[string]float64, busyPct float64) {
 	seconds = map[string]float64{}
-	others := r.busy - earlier.busy
+	busy := r.cores.busy() - earlier.cores.busy()
+	others := busy
 	for kind, ticks := range r.byKind {
 		seconds[kind] = float64(ticks-earlier.byKind[kind]) / ticksPerSecond
 		others -= ticks - earlier.byKind[kind]
 	}
 	seconds["other"] = float64(max(0, others)) / ticksPerSecond // whatever else the machine did
-	return seconds, 100 * float64(r.busy-earlier.busy) / float64(max(1, r.all-earlier.all))
+	return seconds, 100 * float64(busy) / float64(max(1, r.cores.all()-earlier.cores.all()))
 }
 
 // CPUSeconds is what a process has used, without its children.
@@ -142,11 +171,11 @@ func isEtcd(pid int) bool {
 
 // IdleSeconds is how long the cores that this process may use have been idle, together.
 func IdleSeconds() float64 {
-	busy, all := readCores()
-	return float64(all-busy) / ticksPerSecond
+	cores := readCores()
+	return float64(cores.idle+cores.disk) / ticksPerSecond
 }
 
-func readCores() (busy, all int64) {
+func readCores() (ticks coreTicks) {
 	var allowed unix.CPUSet
 	unix.SchedGetaffinity(0, &allowed)
 	text, _ := os.ReadFile("/proc/stat")
@@ -159,14 +188,21 @@ func readCores() (busy, all int64) {
 		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err != nil || !allowed.IsSet(core) {
 			continue
 		}
+		ticks.count++
 		for i := 1; i <= steal; i++ {
-			all += ticksIn(fields[i])
-			if i != idle && i != iowait {
-				busy += ticksIn(fields[i])
+			switch i {
+			case idle:
+				ticks.idle += ticksIn(fields[i])
+			case iowait:
+				ticks.disk += ticksIn(fields[i])
+			case steal:
+				ticks.withheld += ticksIn(fields[i])
+			default:
+				ticks.worked += ticksIn(fields[i])
 			}
 		}
 	}
-	return busy, all
+	return ticks
 }
 
 func ticksIn(field string) int64 {

@@ -200,6 +200,7 @@ func chooseShare(o *fleet.Options, text string) error {
 func mergeCommand() *cobra.Command {
 	var out string
 	var described []string
+	var floor time.Duration
 	cmd := &cobra.Command{
 		Use:     "merge SCENARIO.yaml SUMMARY...",
 		Short:   "Check the promises over all machines' summaries, and write the report",
@@ -221,7 +222,7 @@ func mergeCommand() *cobra.Command {
 					return err
 				}
 			}
-			result, err := fleet.Merge(s, summaries, faults)
+			result, err := fleet.Merge(s, summaries, faults, floor)
 			if err == nil {
 				err = result.Write(out)
 			}
@@ -232,6 +233,7 @@ func mergeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "out/fleet", "the output folder")
+	cmd.Flags().DurationVar(&floor, "floor", 0, "the least time for a copy, as \"fleet floor\" gives it, for the limit in time.md (default: by the scenario's links)")
 	cmd.Flags().StringArrayVar(&described, "fault", nil, "a fault that you inflicted, as `DO,NODE[+NODE],FROM_S[,TO_S]`; a loss of power is a kill")
 	return cmd
 }

@@ -9,11 +9,11 @@ import (
 	"net/netip"
 	"net/url"
 	"time"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
 const (
-	// maxSilence is how long a node may owe an answer and send nothing.
-	maxSilence = 100 * time.Millisecond
 	// probeEvery paces the health checks of an avoided node.
 	probeEvery = 20 * time.Millisecond
 	// probePatience bounds a health check, and the opening of a connection.
@@ -184,7 +184,7 @@ func (g *generator) avoid(n *node, h health) {
 }
 
 func (g *generator) noticeSilence(n *node, now time.Duration) {
-	if n.owed > 0 && now-n.quietSince >= maxSilence {
+	if n.owed > 0 && now-n.quietSince >= scenario.MaxSilence {
 		g.avoid(n, silent)
 	}
 }

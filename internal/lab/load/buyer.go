@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,6 +22,7 @@ type buyer struct {
 	due     time.Duration // of this attempt, on the generator's clock
 	sent    time.Duration // likewise, or NotSent
 	lag     time.Duration // how much of the delay in sending was the generator's own
+	behind  bool          // the generator sent one of its attempts over report.MaxLag late
 	starved bool          // it waited because the generator was out of descriptors
 }
 
@@ -178,21 +180,35 @@ func (r *Record) errorKind() string {
 	return r.Code
 }
 
-func (g *generator) countError(r *Record) {
+// countError returns the kind under which it counted the attempt.
+func (g *generator) countError(r *Record) string {
 	kind := r.errorKind()
 	if len(g.summary.Errors) >= maxErrorKinds && g.summary.Errors[kind] == 0 {
 		kind = "other"
 	}
 	g.summary.Errors[kind]++
+	return kind
+}
+
+// mayHaveMetOutage is true of a request that was sent and got no response, or that was open when a pause was to end.
+func (g *generator) mayHaveMetOutage(r *Record) bool {
+	if r.Transport != Answered {
+		return r.Sent != NotSent
+	}
+	return slices.ContainsFunc(g.job.Scenario.Events, func(e scenario.Event) bool {
+		resumed := e.At + e.For
+		return e.Do == scenario.Pause && e.For > 0 && r.Sent < resumed+report.Step && r.Done >= resumed
+	})
 }
 
 // score takes an attempt's end: the buyer tries again, or is counted.
 func (g *generator) score(b *buyer, r *Record) {
 	g.summary.Attempts++
 	g.summary.Tally.Lag.Add(b.lag)
-	outcome := r.Outcome()
+	b.behind = b.behind || b.lag > report.MaxLag
+	outcome, cause := r.Outcome(), "answered late"
 	if outcome != report.Good {
-		g.countError(r)
+		cause = g.countError(r)
 	}
 	f := g.functions[b.Function]
 	if again := g.zero + r.Done + f.Traffic.Retry.After; outcome == report.Refused && b.attempt < f.Traffic.Retry.Max && again < g.end {
@@ -211,7 +227,12 @@ func (g *generator) score(b *buyer, r *Record) {
 	}
 	if g.progress.Waiting--; outcome == report.Good && latency <= g.job.Scenario.Deadline {
 		g.progress.Good++
-	} else {
-		g.progress.Lost++
+		return
 	}
+	g.progress.Lost++
+	loss := report.Loss{Function: b.Function, Node: r.Node, Cause: cause, SentLate: b.behind}
+	if g.mayHaveMetOutage(r) {
+		loss.Open = scenario.Window{From: r.Sent, To: r.Done}
+	}
+	g.summary.Tally.AddLoss(b.Due, loss)
 }

@@ -67,7 +67,7 @@ type Progress struct {
 }
 
 // A Summary is the result of a job. As JSON it stays under 50 KB for one
-// function and up to a minute of traffic, whatever the rate.
+// function and up to a minute of traffic, whatever the rate, beside the tally's losses.
 type Summary struct {
 	Share    scenario.Share `json:"share"`
 	Start    time.Time      `json:"start"`

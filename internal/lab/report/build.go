@@ -38,6 +38,8 @@ type Observations struct {
 	Violations         []string // examples, in words
 	Events             []Event
 	Notes              []string
+	Outages            Outages
+	Time               *TimeObservations // nil for a simulated run
 }
 
 // FunctionObservations are what a test bed saw of one function's instances.
@@ -53,6 +55,8 @@ type FunctionObservations struct {
 	Tree         []Holder
 	CloneMS      []float64                  // see CloneTimes
 	Published    map[int]PublishObservation // by data version
+	Staffing     map[string]Staffing        // by node
+	WireBytes    int64                      // of its first image
 }
 
 // Build scores a run of s.
@@ -99,8 +103,14 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 	for i, f := range s.Functions {
 		r.Functions[f.Name] = buildFunction(s, f, tallies[i], calls[i], t.Slice, o.Functions[f.Name])
 		r.Functions[f.Name].Stale = score.Sum(tallies[i].Scored)[Late] - score.Sum(t.Functions[i].Scored)[Late]
+		r.Functions[f.Name].AtDeadNodes, r.Functions[f.Name].SentLate = t.Losses.excused(i, o.Outages)
 	}
 	r.LostPct = all.LostPct()
+	if o.Time != nil {
+		cpu, each := o.Time.CPU, func(seconds float64) float64 { return microsEach(seconds, all.Offered()) }
+		r.Host.CPUMicrosPerRequest = RequestCost{Nodes: each(cpu.Nodes), Instances: each(cpu.Instances), Lab: each(cpu.Lab), Other: each(cpu.Other)}
+		r.TimeTable = writeTimeTable(s, r, o, t.Losses)
+	}
 	return r
 }
 
@@ -165,6 +175,10 @@ func buildFunction(s *scenario.Scenario, spec scenario.Function, tally *Function
 		f.Seconds = append(f.Seconds, Second{Offered: counts.Offered(), Good: counts[Good], Instances: instances})
 	}
 	return f
+}
+
+func microsEach(seconds float64, requests int64) float64 {
+	return math.Round(1e7*score.Ratio(max(seconds, 0), float64(requests))) / 10
 }
 
 // Seconds rounds down to a tenth of a millisecond, for files that people read.

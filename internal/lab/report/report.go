@@ -56,6 +56,9 @@ type Report struct {
 	Violations         []string             `json:"violations,omitempty"`
 	Events             []Event              `json:"events,omitempty"`
 	Notes              []string             `json:"notes,omitempty"`
+
+	// TimeTable is time.md. Only a run of real processes has one.
+	TimeTable string `json:"-"`
 }
 
 // Function holds one function's figures.
@@ -68,6 +71,10 @@ type Function struct {
 	Wrong      int64 `json:"wrong"`
 	Unanswered int64 `json:"unanswered"`
 	Stale      int64 `json:"stale"` // those of Late that came in time, but from replaced data
+	// AtDeadNodes is the lost requests that had been sent to a node which was killed or frozen before it answered. SentLate is
+	// the other lost ones that the generator itself sent over MaxLag after they were due. Both are still part of LostPct.
+	AtDeadNodes int64 `json:"at_dead_nodes"`
+	SentLate    int64 `json:"sent_late"`
 	// Called is the calls of it that other functions' buyers needed. They count in CostRatio and ExecutionsPerRequest, and
 	// are otherwise scored with those buyers.
 	Called int64 `json:"called,omitempty"`
@@ -191,6 +198,16 @@ type Host struct {
 	GeneratorLagP99MS float64 `json:"generator_lag_p99_ms"`
 	// CPUSeconds covers the scored window, by kind of process.
 	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
+	// CPUMicrosPerRequest divides the same window's time by all requests that buyers offered in it.
+	CPUMicrosPerRequest RequestCost `json:"cpu_us_per_request,omitzero"`
+}
+
+// A RequestCost is in microseconds of a core. Time that the host withheld is in none of its parts.
+type RequestCost struct {
+	Nodes     float64 `json:"nodes"` // with etcd
+	Instances float64 `json:"instances"`
+	Lab       float64 `json:"lab"`
+	Other     float64 `json:"other"`
 }
 
 // Promises counts violations; all should be 0.
@@ -244,7 +261,7 @@ func (r *Report) Err() error {
 	return errors.New(strings.Join(reasons, "; "))
 }
 
-// Write leaves report.json and report.html in dir, which it creates.
+// Write leaves report.json, report.html and any time.md in dir, which it creates.
 func (r *Report) Write(dir string) error {
 	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
@@ -255,6 +272,11 @@ func (r *Report) Write(dir string) error {
 	}
 	if err := os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644); err != nil {
 		return err
+	}
+	if r.TimeTable != "" {
+		if err := os.WriteFile(filepath.Join(dir, "time.md"), []byte(r.TimeTable), 0o644); err != nil {
+			return err
+		}
 	}
 	page, err := r.HTML()
 	if err != nil {

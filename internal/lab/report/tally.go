@@ -38,6 +38,8 @@ type Tally struct {
 	Functions []FunctionTally `json:"functions"`
 	// Lag is how late the generators sent their requests, over the whole run.
 	Lag Histogram `json:"lag"`
+	// Losses are those of the scored window.
+	Losses Losses `json:"losses,omitempty"`
 }
 
 // A FunctionTally is one function's part of a Tally. Latencies are those of
@@ -58,7 +60,7 @@ func NewTally(s *scenario.Scenario) *Tally {
 	t := &Tally{
 		Scenario: s.Name, Seed: s.Seed, Deadline: s.Deadline, Score: s.Score,
 		Slice: score.SliceOf(s.Duration()),
-		Lag:   Histogram{Bits: score.FineBits},
+		Lag:   Histogram{Bits: score.FineBits}, Losses: Losses{},
 	}
 	for i, f := range s.Functions {
 		t.Functions = append(t.Functions, FunctionTally{
@@ -116,6 +118,9 @@ func (t *Tally) Merge(other *Tally) error {
 		return errors.New("the tally is damaged, or comes from another version of the scenario")
 	}
 	t.Lag.Merge(other.Lag)
+	for _, loss := range other.Losses {
+		t.Losses.add(loss)
+	}
 	for i, from := range other.Functions {
 		into := &t.Functions[i]
 		addEach(into.Steps, from.Steps)

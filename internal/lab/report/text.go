@@ -28,6 +28,7 @@ func (f *Function) figures() []figure {
 		{"failed", plot.Grouped(f.Failed)},
 		{"wrong", plot.Grouped(f.Wrong)},
 		{"unanswered", plot.Grouped(f.Unanswered)},
+		{"lost at dead nodes / sent late", plot.Grouped(f.AtDeadNodes) + " / " + plot.Grouped(f.SentLate)},
 		{"calls for others' buyers", plot.Grouped(f.Called)},
 		{"worst second", plot.Percent(f.WorstSecondLostPct)},
 		{"worst site", plot.Percent(f.WorstSiteLostPct)},

@@ -194,6 +194,9 @@ const (
 // Settle is how long a run may go on after its traffic has ended.
 const Settle = 30 * time.Second
 
+// MaxSilence is how long a client goes on using a node that owes an answer and sends nothing.
+const MaxSilence = 100 * time.Millisecond
+
 // Duration is when the last function's traffic ends.
 func (s *Scenario) Duration() time.Duration {
 	var end time.Duration
