@@ -387,6 +387,8 @@ type SitePlan struct {
 	Reserve float64 `cbor:",omitempty"`
 	// Most is the instances that the site may plan for, so that the others keep rights enough to take over. It is 0 for no limit.
 	Most int `cbor:",omitempty"`
+	// Owed is the rights that the other sites need and lack. The site leaves that many unused, unless it needs them itself.
+	Owed int `cbor:",omitempty"`
 	// Overflow is the busy instances that other sites need here, because they are full.
 	Overflow float64 `cbor:",omitempty"`
 	// Inflow is the same by the forecast of their rates.

@@ -17,6 +17,8 @@ Read these first, in this order.
 - [scaling-signal](scaling-signal.md): what to scale on, when seconds are too slow and milliseconds are noise
 - [open-requests](open-requests.md): sizing by the requests that have not ended yet
 - [slow-starts](slow-starts.md): planning for replicas, whose starts take seconds
+- [lulls](lulls.md): instances stay between waves, while nobody else wants their room or rights
+- [service-shifts](service-shifts.md): following requests that suddenly take longer
 - [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
 - [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
 - [standby](standby.md): which images idle memory holds, and how they get there

@@ -180,6 +180,7 @@ func (c *census) decide(plans [][]plan.SitePlan, loans map[string]loan) {
 	c.planRetry()
 	c.measureLoads()
 	c.planMost()
+	c.planDebts()
 	c.moveRights(hold)
 	for _, s := range c.counted {
 		plans[s.index] = append(plans[s.index], s.plan)

@@ -79,6 +79,19 @@ func (c *census) moveRights(hold plan.Hold) {
 	}
 }
 
+// planDebts has sites end the instances that they keep only for another wave, as far as others lack rights. Only unused ones move.
+func (c *census) planDebts() {
+	lacks, total := make([]int, len(c.counted)), max(0, c.fn.Minted-c.fn.Quota)
+	for i, s := range c.counted {
+		a := c.account(s)
+		lacks[i] = max(a.First, a.Needed, min(a.Used, a.Held)) - a.Held
+		total += lacks[i]
+	}
+	for i, s := range c.counted {
+		s.plan.Owed = max(0, total-lacks[i])
+	}
+}
+
 // surplus is how many rights to destroy now, beyond any that are already set aside.
 func (c *census) surplus() int {
 	// Reports lag behind the ledger, so just after a burn too few seem stranded.

@@ -86,6 +86,7 @@ type Sizer struct {
 	start    time.Duration
 	duration time.Duration // see Ran
 	served   int
+	shift    shift
 	work     work
 
 	// While instances are starting: since when none has become ready, and how long ago that was.
@@ -122,6 +123,7 @@ func (s *Sizer) Served(took time.Duration, wholeImage bool) {
 func (s *Sizer) ServedLong(took time.Duration) { s.average(took) }
 
 func (s *Sizer) average(took time.Duration) {
+	s.shift.add(took)
 	s.served = min(s.served+1, 256)
 	if s.served > 1 {
 		took = min(took, 8*s.service)

@@ -109,6 +109,7 @@ func (w *work) cost() float64 {
 
 // Computed takes the processor time that the ready instances have used over a span, and the requests that are older than HeldAfter.
 func (s *Sizer) Computed(span, used time.Duration, state State, held int) {
+	s.followShift()
 	w := &s.work
 	kept := math.Exp(-float64(span) / float64(usageSmoothing))
 	busy := min(max(float64(w.held)/float64(span), float64(held)/float64(state.lanes())), float64(state.Ready))

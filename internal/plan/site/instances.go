@@ -22,8 +22,9 @@ func (s *survey) size() {
 	room := s.total(func(n *surveyed) int { return n.room })
 	ahead := tuning.ReactionTime + s.startTime
 	busy := demand.Busy(s.foresight.Rate(s.Now, load, ahead), s.service, ahead, s.open, s.claimed)
+	present := demand.Busy(load.Once, s.service, ahead, s.open, s.claimed)
 	if s.startsSlowly() {
-		busy /= tuning.SlowStartFill
+		busy, present = busy/tuning.SlowStartFill, present/tuning.SlowStartFill
 	}
 	if s.claimed > 0 || s.startTime >= pool.SlowStart {
 		s.own = busy
@@ -46,6 +47,7 @@ func (s *survey) size() {
 		s.reserve = max(0, s.need-demand.Staff(busy))
 	}
 	s.sized, s.want = true, s.steady.Update(s.Now, s.need, s.startTime)
+	s.noteBusy(min(present, s.need))
 	if s.Now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
 	}
@@ -79,15 +81,7 @@ func (s *survey) assignInstances() {
 		emptier := cmp.Compare(b.Heat.FreeRoom, a.Heat.FreeRoom)      // or every function's next spike would start on one node
 		return cmp.Or(cmp.Compare(min(b.Ready, 1), min(a.Ready, 1)), cmp.Compare(b.Live, a.Live), moreOpen, emptier)
 	})
-	raise := func(total int, limit func(*surveyed) int) {
-		claims := make([]share.Claim, len(nodes))
-		for i, n := range nodes {
-			claims[i] = share.Claim{Floor: n.target, Cap: limit(n), Weight: s.appeal(n)}
-		}
-		for i, count := range share.Divide(total, claims) {
-			nodes[i].target = count
-		}
-	}
+	raise := func(total int, limit func(*surveyed) int) { s.raiseTargets(nodes, total, limit) }
 	if s.policy.Automatic() {
 		if s.startsSlowly() || s.hasBusyNeighbours() {
 			raise(s.want, (*surveyed).lasting)
@@ -128,6 +122,17 @@ func (s *survey) assignInstances() {
 		}
 		return n.room
 	})
+}
+
+// raiseTargets brings the nodes' targets up to a total, as far as each one's limit allows. The earlier nodes get the odd instances.
+func (s *survey) raiseTargets(nodes []*surveyed, total int, limit func(*surveyed) int) {
+	claims := make([]share.Claim, len(nodes))
+	for i, n := range nodes {
+		claims[i] = share.Claim{Floor: n.target, Cap: limit(n), Weight: s.appeal(n)}
+	}
+	for i, count := range share.Divide(total, claims) {
+		nodes[i].target = count
+	}
 }
 
 // assignKeeps shares the site's keep out between its nodes. A planner that has

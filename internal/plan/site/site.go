@@ -95,8 +95,9 @@ type step struct {
 
 	byPriority    []*survey // the highest first
 	busyFunctions []*survey
-	crowds        []crowd // for each node
-	roomReturns   bool    // a callee has some for its caller's last calls
+	shortOfRoom   []*survey // they want more than they can have without taking another's
+	crowds        []crowd   // for each node
+	roomReturns   bool      // a callee has some for its caller's last calls
 }
 
 func (p *step) log(e event.Event) { p.events = append(p.events, e) }
@@ -112,6 +113,7 @@ func (p *Planner) Step(in Input) Output {
 	st.byPriority = slices.Clone(surveys)
 	slices.SortStableFunc(st.byPriority, func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
 	st.divideRoom(st.byPriority)
+	st.noteShortages(surveys)
 	st.weighCrowds(surveys)
 	for _, s := range st.byPriority {
 		s.decide(out.Orders)

@@ -24,6 +24,7 @@ type function struct {
 	// requests down, which must not be taken as a reason to move more of them.
 	calmService   time.Duration
 	steady        demand.Steady
+	lull          lull
 	foresight     demand.Foresight
 	fanOuts       map[string]demand.FanOut // by callee
 	runnable      map[string]estimate      // by node; see weighCores
@@ -251,6 +252,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 	s.hurryIfSwamped()
 	s.limitStarts()
 	s.assignInstances()
+	s.bridgeLull()
 	s.assignKeeps()
 	s.moveRights()
 	s.trackScaleOut()
