@@ -38,7 +38,8 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	// This tells apart buyers who share an address; the gain was not measured. It is off because a bot can change the header
 	// with each request. Use it if the proxy sets or verifies one. journal/decisions/fair-admission.md has what such buyers lose.
 	flags.StringVar(&c.ClientHeader, "client-header", "", "tell clients apart by this `header` and not by their addresses; the proxy in front must vouch for it")
-	flags.Int64Var(&c.ClientMemoryMB, "client-memory-mb", gateway.DefaultMemory>>20, "memory for clients' connections, requests and answers; beyond it the stalled are dropped")
+	flags.Int64Var(&c.ClientMemoryMB, "client-memory-mb", 0,
+		"memory for clients' connections, requests and answers (default 96, and a sixteenth of the machine's for connections)")
 	flags.Int64Var(&c.StreamMemoryMB, "stream-memory-mb", gateway.DefaultStreamMemory>>20,
 		"memory for open streams, such as WebSockets and downloads; near it new ones are refused")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
@@ -76,8 +77,8 @@ func resolveProduction(c *node.Config, logFormat string, level slog.Level) error
 		return usagef("--proxy-header is read only from a --trusted-proxy; name its network")
 	case c.StreamMemoryMB < 1 || c.StreamMemoryMB > 1<<24:
 		return usagef("--stream-memory-mb must be from 1 to 16777216")
-	case c.ClientMemoryMB < 1:
-		return usagef("--client-memory-mb must be at least 1")
+	case c.ClientMemoryMB < 0:
+		return usagef("--client-memory-mb must not be negative")
 	case c.Tracing.Ratio < 0 || c.Tracing.Ratio > 1:
 		return usagef("--trace-ratio must be from 0 to 1")
 	case c.DrainDelay < 0 || c.DrainTimeout < c.DrainDelay:

@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.
@@ -54,6 +55,9 @@ func (n *node) serve(stop context.Context) error {
 	}
 	defer start(lobby.Server(control.Peer()), n.transport.Listener(api.Protocol)).Close()
 
+	if n.ClientMemoryMB == 0 {
+		n.gateway.Budget().AllowConnections(ram.Limit() / gateway.MemoryPerAllowance)
+	}
 	// This one is never drained, since an instance may call until its grace is over.
 	inner, err := gateway.NewServer(n.calls, n.gateway.Handle, n.gateway.Budget(), n.Log)
 	if err != nil {

@@ -38,23 +38,24 @@ type account struct {
 
 	hadOwnAnswer bool // only the connection's goroutine uses it
 
-	mu          sync.Mutex
-	held        int64
-	owner       *share        // nil if it counts for no client
-	credit      time.Duration // 0 unless a large body or answer is on its way
-	blocked     int16         // POLLIN during a read, and POLLOUT during a write
-	deadline    time.Time
-	paused      *time.Timer // nil unless the client is being held back
-	uses        int         // how often it has been used, while it is idle; otherwise 0
-	since       time.Time   // when the client last made progress, or with credit when it will have fallen behind
-	moved       int         // bytes since then
-	shed        bool        // the budget counts neither its bytes nor its descriptor
-	closed      bool
-	lent        bool  // its bytes count in the room for streams
-	beforeLent  int64 // held
-	owesNothing bool  // it is never stalled
-	inBody      bool  // what the client sends earns it time
-	between     bool  // the deadline is for a request to begin, in HTTP/1
+	mu           sync.Mutex
+	held         int64
+	ofConnection int64         // of held, what an allowance may cover
+	owner        *share        // nil if it counts for no client
+	credit       time.Duration // 0 unless a large body or answer is on its way
+	blocked      int16         // POLLIN during a read, and POLLOUT during a write
+	deadline     time.Time
+	paused       *time.Timer // nil unless the client is being held back
+	uses         int         // how often it has been used, while it is idle; otherwise 0
+	since        time.Time   // when the client last made progress, or with credit when it will have fallen behind
+	moved        int         // bytes since then
+	shed         bool        // the budget counts neither its bytes nor its descriptor
+	closed       bool
+	lent         bool  // its bytes count in the room for streams
+	beforeLent   int64 // held
+	owesNothing  bool  // it is never stalled
+	inBody       bool  // what the client sends earns it time
+	between      bool  // the deadline is for a request to begin
 }
 
 // readiness returns an account's ready for a real socket.
@@ -62,7 +63,10 @@ func readiness(socket rawio.Socket) func(event int16) bool {
 	return func(event int16) (ready bool) {
 		if raw, err := socket.SyscallConn(); err == nil {
 			raw.Control(func(fd uintptr) {
-				n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+				n, err := 0, error(unix.EINTR)
+				for err == unix.EINTR {
+					n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+				}
 				ready = n != 0
 			})
 		}
@@ -237,10 +241,8 @@ func (a *account) lend() (bytes int64) {
 	return bytes
 }
 
-// addFixed raises what the connection itself is charged, from the next hold or reclaim on.
+// addFixed changes what the connection itself is charged, from the next hold or reclaim on.
 func (a *account) addFixed(bytes int64) {
-	a.budget.mu.Lock() // the search for stalled clients reads it
-	defer a.budget.mu.Unlock()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.fixed += bytes
@@ -301,6 +303,7 @@ func (a *account) setShed(shed bool) {
 		sign = -1
 	}
 	a.budget.held.Add(sign * a.held)
+	a.budget.ofConnections.Add(sign * a.ofConnection)
 	a.budget.connections.Add(sign * a.sockets)
 	a.budget.addTo(a.owner, sign*a.held, sign*a.sockets)
 }
@@ -323,6 +326,10 @@ func (a *account) hold(bytes int64) bool {
 		more = -a.held
 	}
 	a.held += more
+	if own := a.sockets * min(a.held, a.fixed); own != a.ofConnection {
+		a.budget.ofConnections.Add(own - a.ofConnection)
+		a.ofConnection = own
+	}
 	a.budget.addTo(a.owner, more, 0)
 	if a.credit > 0 { // it will not be shed, so it gets none of the overdraft
 		bytes = max(bytes, smallRequest+1)
@@ -330,6 +337,6 @@ func (a *account) hold(bytes int64) bool {
 	a.mu.Unlock()
 	b := a.budget
 	b.add(more)
-	short := b.held.Load() > b.limit.Load() || bytes > smallRequest && b.tight()
+	short := b.used() > b.limit.Load() || bytes > smallRequest && b.tight()
 	return b.admits(bytes) && !(short && a.isOverShare())
 }

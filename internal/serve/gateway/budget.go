@@ -40,6 +40,9 @@ type Budget struct {
 	base           int64
 	maxConnections int64
 	limit, held    atomic.Int64 // bytes
+	allowance      atomic.Int64 // bytes for connections, beside the limit
+	ofConnections  atomic.Int64 // of held, what connections are charged for themselves
+	ofNewcomers    atomic.Int64 // of that, at the last search
 	connections    atomic.Int64 // those that were shed no longer count
 	garbage        atomic.Int64 // bytes discarded, and not yet collected
 	answers        atomic.Int64 // of held, the bytes of large answers
@@ -51,10 +54,11 @@ type Budget struct {
 	lastCaller   atomic.Pointer[share]
 	companyUntil atomic.Int64 // since born
 
-	mu        sync.Mutex // taken before any account's
-	accounts  map[*account]struct{}
-	shedAt    time.Time // no search before this
-	readersAt time.Time // nor one for stalled readers before this
+	mu          sync.Mutex // taken before any account's
+	accounts    map[*account]struct{}
+	shedAt      time.Time // no search before this
+	readersAt   time.Time // nor one for stalled readers before this
+	abandonedAt time.Time // nor one for abandoned connections
 }
 
 // newBudget returns a budget of that many bytes, and of three quarters of the
@@ -73,7 +77,7 @@ func (b *Budget) allowBodies(size int64) { b.limit.Store(max(b.limit.Load(), b.b
 
 // add records bytes as held, or with a negative number as freed.
 func (b *Budget) add(bytes int64) {
-	if b.held.Add(bytes) > b.limit.Load() && bytes > 0 {
+	if b.held.Add(bytes); bytes > 0 && b.used() > b.limit.Load() {
 		b.shed(b.maxConnections)
 	}
 }
@@ -83,27 +87,34 @@ func (b *Budget) add(bytes int64) {
 func (b *Budget) admits(bytes int64) bool {
 	limit := b.limit.Load()
 	if bytes <= smallRequest {
-		if b.held.Load() > limit+limit/4 {
+		if b.used() > limit+limit/4 {
 			b.shed(b.maxConnections) // or it would be refused for what a search that is under way is about to free
 		}
-		return b.held.Load() <= limit+limit/4
+		return b.used() <= limit+limit/4
 	}
-	return b.held.Load() <= limit && (b.garbage.Load() <= limit/2 || !b.tight())
+	return b.used() <= limit && (b.garbage.Load() <= limit/2 || !b.tight())
 }
 
-// admitsConnection reports whether there is a descriptor for one more, after
-// shedding if need be.
+// admitsConnection reports whether there is room for one more, after shedding if need be.
+// Newcomers are not shed, so they must leave the overdraft to requests.
 func (b *Budget) admitsConnection() bool {
-	if b.connections.Load() >= b.maxConnections {
+	if b.crowded() {
+		b.shedAbandoned()
+	}
+	full := func() bool {
+		limit := b.limit.Load()
+		return b.connections.Load() >= b.maxConnections || b.used() > limit && min(b.ofNewcomers.Load(), b.beyondAllowance()) > limit/8
+	}
+	if full() {
 		b.shed(b.maxConnections - 1)
 	}
-	return b.connections.Load() < b.maxConnections
+	return !full()
 }
 
-func (b *Budget) nearlyFull() bool { return b.held.Load() > b.limit.Load()/8*7 }
+func (b *Budget) nearlyFull() bool { return b.used() > b.limit.Load()/8*7 }
 
 // strained reports whether shedding is behind, and half of the overdraft is gone.
-func (b *Budget) strained() bool { return b.held.Load() > b.limit.Load()/8*9 }
+func (b *Budget) strained() bool { return b.used() > b.limit.Load()/8*9 }
 
 // staysStrained is strained, after shedding if need be.
 func (b *Budget) staysStrained() bool {
@@ -114,7 +125,7 @@ func (b *Budget) staysStrained() bool {
 }
 
 // desperate reports whether three quarters of the overdraft are gone, so that small requests will soon be refused.
-func (b *Budget) desperate() bool { return b.held.Load() > b.limit.Load()/16*19 }
+func (b *Budget) desperate() bool { return b.used() > b.limit.Load()/16*19 }
 
 // freeDescriptors is for when the process has run out before the budget has.
 func (b *Budget) freeDescriptors() { b.shed(b.connections.Load() - 1) }
@@ -125,7 +136,7 @@ func (b *Budget) shed(maxConnections int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now, maxBytes := time.Now(), b.limit.Load()
-	over := func() bool { return b.held.Load() > maxBytes || b.connections.Load() > maxConnections }
+	over := func() bool { return b.used() > maxBytes || b.connections.Load() > maxConnections }
 	if !over() || now.Before(b.shedAt) {
 		return
 	}
@@ -142,13 +153,14 @@ func (b *Budget) shed(maxConnections int64) {
 		return true
 	}
 	idle, stalled = slices.DeleteFunc(idle, ofHog), slices.DeleteFunc(stalled, ofHog)
+	stalled = slices.DeleteFunc(stalled, func(s suspect) bool { return s.newcomer })
 	if steadyBytes > maxBytes/2 && !b.strained() && b.connections.Load() <= maxConnections {
 		// Steady transfers may fill the budget. A late buyer is what the overdraft is for.
 		stalled = slices.DeleteFunc(stalled, func(s suspect) bool { return s.bytes <= smallRequest+s.fixed })
 	}
 	// To close an idle connection loses a request only if one crosses with it. That is
 	// not worth risking for a few, so together they may keep half of the budget.
-	var idleBytes int64
+	idleBytes := -b.allowed()
 	for _, s := range idle {
 		idleBytes += s.bytes
 	}
@@ -168,18 +180,24 @@ func (b *Budget) shed(maxConnections int64) {
 // A suspect is an account that could be shed, as it was when the budget looked.
 type suspect struct {
 	*account
-	bytes int64
-	uses  int
-	waste float64
+	bytes, fixed int64
+	uses         int
+	waste        float64
+	newcomer     bool
 }
 
 // suspects returns the idle connections and the stalled requests, each in the order of shedding,
 // and what the transfers hold that are not stalled.
 // A connection that was used often is likely to be used again, so it goes late. mu is held.
 func (b *Budget) suspects(now time.Time) (idle, stalled []suspect, steadyBytes int64) {
+	var ofNewcomers int64
 	for a := range b.accounts {
 		a.mu.Lock()
-		if s := (suspect{a, a.held, a.uses, a.waste(now)}); s.waste > 0 && s.uses > 0 {
+		s := suspect{a, a.held, a.fixed, a.uses, a.waste(now), a.isNewcomer(now)}
+		if s.newcomer {
+			ofNewcomers += s.bytes
+		}
+		if s.waste > 0 && s.uses > 0 {
 			idle = append(idle, s)
 		} else if s.waste > 0 {
 			stalled = append(stalled, s)
@@ -188,6 +206,7 @@ func (b *Budget) suspects(now time.Time) (idle, stalled []suspect, steadyBytes i
 		}
 		a.mu.Unlock()
 	}
+	b.ofNewcomers.Store(ofNewcomers)
 	worstFirst := func(a, b suspect) int { return cmp.Or(cmp.Compare(a.uses, b.uses), cmp.Compare(b.waste, a.waste)) }
 	slices.SortFunc(idle, worstFirst)
 	slices.SortFunc(stalled, worstFirst)
@@ -195,7 +214,7 @@ func (b *Budget) suspects(now time.Time) (idle, stalled []suspect, steadyBytes i
 }
 
 // tight reports whether more than half of the budget is held.
-func (b *Budget) tight() bool { return b.held.Load() > b.limit.Load()/2 }
+func (b *Budget) tight() bool { return b.used() > b.limit.Load()/2 }
 
 // discard says that memory which was held is now garbage. A tight budget has it
 // collected early, since the collector would wait until the heap had doubled.

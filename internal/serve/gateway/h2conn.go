@@ -172,7 +172,10 @@ func (h *h2Conn) goAway() {
 }
 
 // awaitRequest leaves it to net/http to end an idle connection, unless the client does not read that either.
-func (h *h2Conn) awaitRequest() { h.client.account.await(idleTimeout+writeTimeout, 1+h.uses) }
+func (h *h2Conn) awaitRequest() {
+	h.client.account.await(idleTimeout+writeTimeout, h.uses)
+	h.client.account.setBetween(h.uses == 0)
+}
 
 func (h *h2Conn) requestBegan() (first bool) {
 	h.mu.Lock()

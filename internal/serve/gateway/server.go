@@ -11,7 +11,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,14 +44,15 @@ type Handler func(*Exchange)
 // before the handler can refuse it. The reasons are in
 // journal/decisions/request-path.md.
 type Server struct {
-	listener net.Listener
-	handler  Handler
-	tls      *tls.Config // nil for plain HTTP
-	proxies  Proxies
-	log      *slog.Logger
-	hangUps  *hangUpPoller
-	budget   *Budget
-	draining atomic.Bool
+	listener   net.Listener
+	handler    Handler
+	tls        *tls.Config // nil for plain HTTP
+	proxies    Proxies
+	log        *slog.Logger
+	hangUps    *hangUpPoller
+	handshakes *handshakePacer
+	budget     *Budget
+	draining   atomic.Bool
 	// finishing counts the answers in pieces, and the requests that go on after those, apart from their connections.
 	finishing atomic.Int64
 	serving   sync.WaitGroup
@@ -69,51 +69,19 @@ func NewServer(listener net.Listener, handler Handler, budget *Budget, log *slog
 		listener.Close()
 		return nil, err
 	}
-	return &Server{listener: listener, handler: handler, budget: budget, log: log, hangUps: hangUps, clients: map[*client]struct{}{}}, nil
+	handshakes, err := newHandshakePacer()
+	if err != nil {
+		listener.Close()
+		hangUps.close()
+		return nil, err
+	}
+	return &Server{
+		listener: listener, handler: handler, budget: budget, log: log, hangUps: hangUps, handshakes: handshakes, clients: map[*client]struct{}{},
+	}, nil
 }
 
 // Serve begins to accept clients, until Drain or Close.
 func (s *Server) Serve() { s.serving.Go(s.accept) }
-
-// accept counts as serving, so that a drain waits for the last connection that it has taken.
-func (s *Server) accept() {
-	var warnAt time.Time
-	for {
-		conn, err := s.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			if now := time.Now(); now.After(warnAt) {
-				s.log.Warn("the gateway cannot accept a connection", "err", err)
-				warnAt = now.Add(time.Second)
-			}
-			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
-				s.budget.freeDescriptors()
-			}
-			time.Sleep(shedPause)
-			continue
-		}
-		for !s.budget.admitsConnection() && !s.draining.Load() {
-			time.Sleep(shedPause)
-		}
-		if s.budget.strained() {
-			if s.budget.isHog(s.ownerOf(addressOf(conn.RemoteAddr())), 0) { // to wait for it would keep the others waiting too
-				conn.Close()
-				continue
-			}
-			time.Sleep(shedPause)
-		}
-		c := s.newClient(conn.(rawio.Socket))
-		s.mu.Lock()
-		if s.closed {
-			c.close()
-		} else {
-			s.clients[c] = struct{}{}
-			s.serving.Go(c.serve)
-		}
-		s.mu.Unlock()
-	}
-}
 
 // Drain takes no more connections, and waits for the requests in progress.
 func (s *Server) Drain(ctx context.Context) {
@@ -147,6 +115,7 @@ func (s *Server) Close() {
 		c.hangUp.cancel()
 	})
 	s.hangUps.close()
+	s.handshakes.close()
 }
 
 func (s *Server) stop(each func(*client)) {
@@ -165,6 +134,7 @@ type client struct {
 	server  *Server
 	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
 	used    bool           // it has carried a request in HTTP/1
+	unkept  bool           // it ends with its first answer, for want of room
 	preface []byte         // if it has turned out to speak HTTP/2, all that was read until then
 
 	mu   sync.Mutex // guards these, and the deadline that goes with idle
@@ -309,6 +279,9 @@ func (c *client) serveArrived() (open, answered bool) {
 			c.preface = bytes.Clone(arrived)
 			return false, false
 		}
+		if !x.last && !c.used && c.owner != nil && c.server.budget.crowded() {
+			x.last, c.unkept = true, true
+		}
 		c.used = true
 		if errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return false, false
@@ -326,6 +299,12 @@ func (c *client) serveArrived() (open, answered bool) {
 func (c *client) linger() {
 	c.account.awaitClient(lingerTime)
 	c.conn.CloseWrite()
+	if c.unkept { // it is idle, unless it sends on
+		if c.account.await(lingerTime, 1); c.conn.Await() != nil {
+			return
+		}
+		c.account.awaitClient(lingerTime)
+	}
 	c.account.hold(requestBytes) // io.Discard's buffer
 	io.Copy(io.Discard, c.conn)
 }
