@@ -71,7 +71,8 @@ func (c *client) serveHTTP2() {
 		},
 	}
 	h.server.Protocols.SetUnencryptedHTTP2(true)
-	c.account.hold(h2Bytes)
+	c.account.addFixed(h2Bytes)
+	c.account.hold(0)
 	h.awaitRequest()
 
 	c.mu.Lock()
@@ -128,7 +129,7 @@ func (h *h2Conn) receive(p []byte) (int, error) {
 			h.room.leave(h.place)
 			h.place.fixed += h2LongHeaderBytes
 			h.room.enter(h.place)
-		} else if !h.client.account.hold(h2Bytes) {
+		} else if !h.client.account.hold(0) {
 			return 0, errNoRoom
 		}
 	}
