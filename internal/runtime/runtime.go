@@ -69,6 +69,9 @@ type CloneSpec struct {
 	MustDeclare bool
 	// History, unless nil, is told how a replica's start went.
 	History *reads.History
+	// Judged, unless nil, may be called once for a replica, before or after Start returns. lacks describes
+	// the hosts that its start did without, and is empty if it did as well as the revision's first.
+	Judged func(lacks string)
 }
 
 // An Instance is one cloned process. It runs as many requests at a time as its

@@ -9,7 +9,6 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
-	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // A Set is several runtimes as one. It chooses by the name that a manifest or
@@ -44,24 +43,7 @@ func (s Set) Start(ctx context.Context, spec CloneSpec) (Instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The replica may stand in for a clone, or for one with the former secret, which would have had its data.
-	standsIn := spec.Function.Cloned() || spec.Function.TriesNewSecret()
-	if !standsIn && !reads.LacksStandard(spec.Function) {
-		return r.Start(ctx, spec)
-	}
-	ctx, record := reads.WithRecord(ctx)
-	defer record.Seal()
-	replica, err := r.Start(ctx, spec)
-	if err != nil {
-		return replica, err
-	}
-	if lacks := record.Lacks(spec.Function); standsIn && lacks != "" {
-		replica.Stop()
-		<-replica.Gone()
-		return nil, errors.New(lacks)
-	}
-	spec.History.Add(spec.Function, record)
-	return replica, nil
+	return startJudged(ctx, r, spec)
 }
 
 func (s Set) Artifact(ctx context.Context, img *image.Image) (Artifact, error) {

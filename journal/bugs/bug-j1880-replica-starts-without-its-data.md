@@ -1,6 +1,6 @@
 # J1880: a replica that starts during an outage answers without its data
 
-Open. Found by a model putting back tests that fixes had weakened.
+Open in part. Found by a model putting back tests that fixes had weakened.
 
 **How it showed.** A server with no `clone:` loads a price as it starts, and carries on if that fails. Its host began to answer 503, and
 `scale shop 6` reported six ready instances. Then 100 of 100 quotes had no price, although the first replica had one. A pause of that
@@ -15,9 +15,7 @@ a second host at start-up then could not grow while that host gave 503: `scale s
 of a collector would stop a sale of a correct program under the default manifest, as in [J1728](bug-j1728-failed-heartbeat-stops-all-clones.md).
 The change was dropped.
 
-**Why it stays.** The node sees the same of both servers: a call gets 503 in place of 200, and the server says that it is ready. Only a
-clone's author names the hosts that start-up needs. Comparing the sample's answer with the deploy's was weighed and not built. New
-data changes it too, and a sample need not show the data.
+**Fix.** Such a replica is [refused if its sample shows the loss, and otherwise replaced once the host is back](../decisions/starts-during-an-outage.md).
 
-**Test.** `TestReplicasStartWithoutAHostThatTheyOnlyGreetButNotWithoutTheirData`. Its first half fails with what was tried, and its second
-is the expected failure.
+**What stays.** With a sample that does not show the data, the node sees the same of both servers while the host is down.
+`TestReplicasThatStartedWithoutTheirDataAreReplacedOnceItIsBack` has that as its expected failure.

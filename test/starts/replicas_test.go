@@ -2,6 +2,7 @@ package starts
 
 import (
 	"bufio"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -35,10 +37,10 @@ func TestManifestThatSaysNothingGetsReplicasWithTodaysData(t *testing.T) {
 	})
 }
 
-// The node sees the same in both halves: a call of start-up gets 503 in place of 200, and the server becomes ready.
+// In both halves a call of start-up gets 503 in place of 200, and the server becomes ready. Only its answers differ.
 func TestReplicasStartWithoutAHostThatTheyOnlyGreetButNotWithoutTheirData(t *testing.T) {
 	t.Parallel()
-	s, bug := newShop(t, manifest.RuntimeProcess), testenv.KnownBug(t, "J1880")
+	s := newShop(t, manifest.RuntimeProcess)
 	var down atomic.Bool
 	s.other = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if down.Load() {
@@ -57,15 +59,68 @@ func TestReplicasStartWithoutAHostThatTheyOnlyGreetButNotWithoutTheirData(t *tes
 
 	down.Store(false)
 	s.status.Store(http.StatusServiceUnavailable)
-	said, _ := s.command("scale", "shop", "6").CombinedOutput() // which may well fail
+	scale := s.command("scale", "shop", "6") // which cannot succeed, and ends with the test
+	s.must(scale.Start())
+	t.Cleanup(func() { _ = scale.Wait() })
+	s.awaitEvent("does not answer the sample as it did at the deploy")
 	for range 100 {
-		if got := s.quote(); strings.HasPrefix(got, "first nothing") {
-			bug.Errorf("the quote is %q, after: %s", got, said)
-			return
-		} else if got != "first 5000" {
-			t.Fatalf("the quote is %q", got)
+		if got := s.quote(); got != "first 5000" {
+			s.Fatalf("the quote is %q", got)
 		}
 	}
+}
+
+// Here the sample does not show the price, so nothing tells this server from one that only greets its host.
+func TestReplicasThatStartedWithoutTheirDataAreReplacedOnceItIsBack(t *testing.T) {
+	inBothRuntimes(t, func(s *shop) {
+		bug := testenv.KnownBug(s, "J1880")
+		withoutData := func() (count int) {
+			tree, err := s.cluster.Client().Tree(s.Context(), "shop")
+			s.must(err)
+			for _, instance := range tree.Instances {
+				if said, _ := s.command("invoke", "shop", "--instance", instance.Id, "--path", "/").Output(); !strings.HasPrefix(string(said), "first 5000") {
+					count++
+				}
+			}
+			return count
+		}
+		s.write("sample: {path: /no-price}")
+		s.run("deploy", s.dir)
+		s.status.Store(http.StatusServiceUnavailable)
+		s.run("scale", "shop", "4")
+		defer s.buy()()
+		if count := withoutData(); count > 0 {
+			bug.Errorf("during the outage %d replicas have no price", count)
+		}
+		s.awaitEvent("it started while a host of its start-up failed") // a try, which comes too early
+		s.status.Store(0)
+		clustertest.Eventually(s, func() error {
+			replicas, _ := s.modes()
+			if count := withoutData(); count > 0 || replicas != 4 {
+				return fmt.Errorf("%d replicas have no price, and %d are ready", count, replicas)
+			}
+			return nil
+		})
+	})
+}
+
+func TestReplicasWhoseSampleNamesThemStartWithoutAHost(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.write("sample: {path: /name}")
+	s.run("deploy", s.dir)
+	s.prices.Close()
+	s.run("scale", "shop", "4")
+}
+
+func (s *shop) awaitEvent(words string) {
+	s.Helper()
+	clustertest.Eventually(s, func() error {
+		if said := s.run("events", "--last", "500"); !strings.Contains(said, words) {
+			return fmt.Errorf("no %q in:\n%s", words, said)
+		}
+		return nil
+	})
 }
 
 func TestReleasesOfReplicasThatStartSlowlyLoseNoRequest(t *testing.T) {

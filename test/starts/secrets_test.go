@@ -81,11 +81,7 @@ func (s *shop) beginOutage() (mustKeepQuoting func(want string)) {
 		} else if string(got) == want {
 			return
 		}
-		from, report := response.Header.Get("Forktree-Instance"), s.Errorf
-		if from != "" && !hasData(from) && !strings.Contains(s.lines, "clone:") {
-			report = testenv.KnownBug(s, "J1880").Errorf
-		}
-		report("during the outage the quote of %q is %.40q", from, got)
+		s.Errorf("during the outage the quote of %q is %.40q", response.Header.Get("Forktree-Instance"), got)
 	}
 }
 

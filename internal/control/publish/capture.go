@@ -55,7 +55,7 @@ func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout ca
 				warm.Close()
 			}
 		}
-		fn.Start.Reads = record.Accepted(before.Start.Reads)
+		fn.Start.Reads, fn.Start.Sample = record.Accepted(before.Start.Reads), record.Sample()
 		if err != nil {
 			*fn = before
 		}

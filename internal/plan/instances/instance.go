@@ -39,15 +39,17 @@ type Instance struct {
 	PrivateBytes int64 // the most memory that it may gather beside the image
 
 	// The pool sets the rest.
-	Ready     bool   // it is in service
-	Busy      int    // the requests that it has, and one more if that is lined up
-	Retired   string // why; it takes no further request
-	Cause     Cause  // of that
-	Withdrawn string // why it is to be retired as soon as it has started
-	held      bool   // ready, but waiting for the rest of its revision
-	retiredAt time.Duration
-	workers   Workers
-	claims    []Request // direct requests that wait for a lane
+	Ready       bool   // it is in service
+	Busy        int    // the requests that it has, and one more if that is lined up
+	Retired     string // why; it takes no further request
+	Cause       Cause  // of that
+	Withdrawn   string // why it is to be retired as soon as it has started
+	held        bool   // ready, but waiting for the rest of its revision
+	provisional bool   // see Judge
+	outdated    bool   // it is to be replaced, although its snapshot is current
+	retiredAt   time.Duration
+	workers     Workers
+	claims      []Request // direct requests that wait for a lane
 	start
 }
 

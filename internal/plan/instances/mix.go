@@ -30,13 +30,18 @@ func (p *Pool) split() bool {
 
 func (p *Pool) isCanary(in *Instance) bool { return p.split() && in.Snapshot == p.canary.Snapshot }
 
+// isOutdated reports whether an instance is to make way for a successor.
+func (p *Pool) isOutdated(in *Instance) bool {
+	return p.source != nil && (in.outdated || in.Snapshot != p.source.Snapshot && !p.isCanary(in))
+}
+
 // Mixed reports whether the pool is in a release or a split.
 func (p *Pool) Mixed() bool {
 	if p.split() {
 		return true
 	}
 	return slices.ContainsFunc(p.all, func(in *Instance) bool {
-		return in.Retired == "" && (in.held || p.source != nil && in.Snapshot != p.source.Snapshot)
+		return in.Retired == "" && (in.held || p.isOutdated(in))
 	})
 }
 
@@ -94,7 +99,7 @@ func (p *Pool) reconcileMix(want int) {
 }
 
 func (p *Pool) changeMix(want int) {
-	isMain := func(in *Instance) bool { return in.Snapshot == p.source.Snapshot }
+	isMain := func(in *Instance) bool { return in.Snapshot == p.source.Snapshot && !in.outdated }
 	now := p.host.Now()
 	mix := pool.Mix{Live: len(p.all), Limit: p.Allowed(), Failing: p.failing() || !p.source.Whole}
 	mix.Cold, mix.CostlyForks = p.source.Cold, p.source.CostlyForks
@@ -109,14 +114,15 @@ func (p *Pool) changeMix(want int) {
 		case in.Retired != "" || in.overdue:
 		case isMain(in):
 			tally(&mix.Main, in)
-		case p.isCanary(in):
+		case !p.isOutdated(in):
 			tally(&mix.Canary, in)
 		case in.Ready:
 			mix.Outdated++
 		}
 	}
 	change := p.remixer.Next(now, mix, p.State(), want)
-	p.retireSome(-change.Outdated, Dismissed, superseded, func(in *Instance) bool { return !isMain(in) && !p.isCanary(in) })
+	left := p.retireSome(-change.Outdated, Dismissed, startedInOutage, func(in *Instance) bool { return in.outdated })
+	p.retireSome(left, Dismissed, superseded, p.isOutdated)
 	p.retireSome(-change.Main, Surplus, p.room.WhyEnd(p.ready), isMain)
 	why := p.room.WhyEnd(p.ready)
 	if why == allot.NotNeeded && p.remixer.Yielded() {
@@ -164,8 +170,8 @@ func tally(g *pool.Group, in *Instance) {
 	}
 }
 
-// retireSome takes idle instances before busy ones.
-func (p *Pool) retireSome(count int, cause Cause, why string, of func(*Instance) bool) {
+// retireSome takes idle instances before busy ones. It returns how many it did not find.
+func (p *Pool) retireSome(count int, cause Cause, why string, of func(*Instance) bool) int {
 	for _, busy := range []bool{false, true} {
 		for _, in := range p.all {
 			if count > 0 && in.Ready && in.Occupied() == busy && of(in) {
@@ -174,6 +180,7 @@ func (p *Pool) retireSome(count int, cause Cause, why string, of func(*Instance)
 			}
 		}
 	}
+	return count
 }
 
 // nextIdle returns the place in idle of the instance that should get the next

@@ -107,7 +107,9 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 	l.took += time.Since(began)
 	files := writtenFiles(in.cell)
 	if err == nil {
-		err = t.container.explainVolumes(fn, in.sample(fn.SampleRequest()))
+		answer, failed := in.answerToSample(fn.SampleRequest())
+		reads.From(ctx).NoteSample(answer)
+		err = t.container.explainVolumes(fn, failed)
 	}
 	if err == nil {
 		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), progress.Warn)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image/memfile"
 	"github.com/forktree/forktree/internal/memory/snapshot"
@@ -146,14 +147,19 @@ func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done f
 }
 
 func (in *instance) sample(request []byte) error {
+	_, err := in.answerToSample(request)
+	return err
+}
+
+func (in *instance) answerToSample(request []byte) (abi.Response, error) {
 	answer, err := in.ask(request)
 	if err == nil && answer.Status >= 500 {
 		err = fmt.Errorf("it was answered with %d: %.200q", answer.Status, in.output.Redact(string(answer.Body)))
 	}
 	if err != nil {
-		return fmt.Errorf("the sample request failed: %w", err)
+		return answer, fmt.Errorf("the sample request failed: %w", err)
 	}
-	return nil
+	return answer, nil
 }
 
 // postMortem ends the instance, and adds what it last printed to an error.

@@ -13,6 +13,7 @@ import (
 type History struct {
 	mu        sync.Mutex
 	functions map[string]map[string]manifest.HostReads
+	samples   map[string]sampleSeen // by function, of those whose replicas have lacked hosts
 }
 
 // LacksStandard reports whether a revision's replicas are to be noted in a History.

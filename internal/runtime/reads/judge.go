@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,6 +58,35 @@ func (r *Record) Lacks(revision manifest.Function) string {
 		}
 		return ""
 	})
+}
+
+// Missed is Lacks, but also describes a host that answered at first and has failed since, unless that is usual for it.
+func (r *Record) Missed(revision manifest.Function) string {
+	return cmp.Or(r.Lacks(revision), r.describe(func(to string, h *host) string {
+		if before := revision.Start.Reads[to]; before.Answered && !slices.Contains(before.Oddities, h.lastOutage) {
+			return h.lastOutage
+		}
+		return ""
+	}))
+}
+
+// Awaits reports whether a host that answered the start of the revision's snapshot has yet to answer this one.
+func (r *Record) Awaits(revision manifest.Function) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for to, before := range revision.Start.Reads {
+		if h := r.hosts[to]; before.Answered && (h == nil || !h.Answered) {
+			return true
+		}
+	}
+	return false
+}
+
+// AnyAnswered reports whether any call has gone well so far.
+func (r *Record) AnyAnswered() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.hosts)), func(h *host) bool { return h.Answered })
 }
 
 // errorBytes is room for most errors, with their headers and TLS's session tickets.

@@ -187,3 +187,29 @@ func TestReplicasWithNoRecordMayDoWithoutAHostThatTheyNeverReached(t *testing.T)
 		}
 	}
 }
+
+func TestAStartMissesAHostWhoseLastCallMetAnUnusualOutage(t *testing.T) {
+	var revision manifest.Function
+	for _, c := range []struct {
+		atDeploy, now []int
+		missed        bool
+	}{
+		{[]int{200}, []int{503}, true},
+		{[]int{200}, []int{200, 503}, true},
+		{[]int{200}, []int{503, 200}, false},
+		{[]int{200, 503}, []int{200, 503}, false},
+		{[]int{503}, []int{503}, false},
+	} {
+		record := func(statuses []int) *Record {
+			_, r := WithRecord(t.Context())
+			for _, status := range statuses {
+				r.Note("host:1", OfStatus(status))
+			}
+			return r
+		}
+		revision.Start.Reads = record(c.atDeploy).Accepted(nil)
+		if said := record(c.now).Missed(revision); (said != "") != c.missed {
+			t.Errorf("after %v, a start with %v has missed %q", c.atDeploy, c.now, said)
+		}
+	}
+}

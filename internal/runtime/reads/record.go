@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/manifest"
 )
@@ -23,6 +24,7 @@ const (
 type Record struct {
 	withheld bool   // see TryWithout
 	over     func() // if not nil, it is called once the start is over
+	sample   atomic.Uint32
 
 	mu     sync.Mutex // guards the rest
 	hosts  map[string]*host
@@ -32,8 +34,9 @@ type Record struct {
 
 type host struct {
 	manifest.HostReads
-	outage string // the first, if any
-	unread bool   // the node cannot tell what some of its answers were
+	outage     string // the first, if any
+	lastOutage string // of its latest call, if that was one
+	unread     bool   // the node cannot tell what some of its answers were
 }
 
 type recordKey struct{}
@@ -90,6 +93,9 @@ func (r *Record) seal() []*Conversation {
 // Note records how a call to a host or database has ended.
 func (r *Record) Note(to string, outcome Outcome) {
 	r.edit(to, func(h *host) {
+		if h.lastOutage = ""; outcome.outage {
+			h.lastOutage = outcome.fault
+		}
 		switch {
 		case !outcome.Failed():
 			h.Answered = true

@@ -44,6 +44,7 @@ func (w *warmup) pack() (snapshot.Contents, error) {
 // tryReplica records what a start takes.
 func (w *warmup) tryReplica(in *instance) error {
 	in.serves = true
+	in.reads.Store(reads.From(w.ctx))
 	began, cold := time.Now(), &w.state.Cold
 	err := in.start(w.code, w.module, w.state, func(step int, waited time.Duration, busy string) {
 		began, cold.BusyFrom = began.Add(waited), step
@@ -58,6 +59,7 @@ func (w *warmup) tryReplica(in *instance) error {
 	if err := in.prove(); err != nil {
 		return err
 	}
+	in.reads.Store(nil) // its grace is no part of its start
 	cold.StartTime, cold.StartBytes = time.Since(began), runtime.PrivateBytes(in.pid)
 	return nil
 }
@@ -77,6 +79,7 @@ func (in *instance) prove() (err error) {
 			err = fmt.Errorf("the sample request took %v; raise the manifest's deadline above %v, or choose a quicker sample",
 				took.Round(time.Millisecond), in.fn.Deadline)
 		default:
+			in.reads.Load().NoteSample(response)
 			return nil
 		}
 	}

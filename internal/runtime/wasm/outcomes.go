@@ -18,7 +18,7 @@ func (a *access) noteOutcome(kind wire.Kind, payload, answer []byte, err error) 
 	to := describe(kind, payload).To
 	note := func(outcome reads.Outcome) {
 		reloads.Note(to, !outcome.Outage())
-		if preflight.IsWarmupHost(in.fn, to) {
+		if !in.fn.Cloned() || preflight.IsWarmupHost(in.fn, to) {
 			record.Note(to, outcome)
 		}
 	}

@@ -186,7 +186,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	if in.ahead != nil {
 		ctx, spec.Hold = in.ahead.ctx, p.holdSpare(in.ahead, img, &unpin)
 	}
-	spec.MustDeclare = true
+	spec.MustDeclare, spec.Judged = true, func(lacks string) { p.judged(in, lacks) }
 	process, err := start(ctx, spec)
 	if errors.Is(err, runtime.ErrUndeclaredCall) && ctx.Err() == nil {
 		tries = coldSampleTries

@@ -101,9 +101,10 @@ type Pool struct {
 	lives    sync.WaitGroup // one for each instance
 	meter    meter          // belongs to the caller of Measure
 
-	mu      sync.Mutex // guards the rest
-	rules   *instances.Pool
-	loading bool // a call of Source.Load is under way
+	mu       sync.Mutex // guards the rest
+	rules    *instances.Pool
+	loading  bool // a call of Source.Load is under way
+	retrying bool // retryProvisional is running
 
 	early      chan struct{} // while the source's Stall is pool.Never; closed after
 	learnUntil time.Time     // zero unless the working set is being learnt

@@ -42,7 +42,11 @@ func init() {
 			}
 		})
 	}
-	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, os.Getenv("CODE"), " ", cents) }))
+	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/no-price" {
+			fmt.Fprint(w, os.Getenv("CODE"), " ", cents)
+		}
+	}))
 }
 
 func main() {}

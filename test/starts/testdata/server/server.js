@@ -19,6 +19,8 @@ text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
     else if (request.url === '/open-and-log-in') require('net').connect(new URL(process.env.POOL).port, '127.0.0.1', () => response.writeHead(fs.readFileSync('/run/secrets/key', 'utf8') !== 'invalid' ? 200 : 500).end()).on('error', () => response.writeHead(500).end());
     else if (request.url === '/job') process.on('SIGTERM', () => setTimeout(() => text(process.env.POOL + '/finished').then(() => process.exit()), 6000)), text(process.env.POOL + '/took').then(() => response.end());
     else if (request.url === '/greeted') require('net').connect(process.env.DATABASE, '127.0.0.1').once('data', () => response.end()).on('error', () => {}).on('close', () => response.writableEnded || response.writeHead(500).end());
+    else if (request.url === '/no-price') response.end();
+    else if (request.url === '/name') response.end(require('os').hostname());
     else if (request.url === '/after-clone') setTimeout(() => response.end(), Number(process.env.HOOK_MS));
     else if (request.url === '/connect') require('net').connect(new URL(process.env.POOL).port, '127.0.0.1', () => response.end()).on('error', () => {});
     else response.end(`${process.env.CODE} ${cents}${process.env.KEY ?? ''}`);

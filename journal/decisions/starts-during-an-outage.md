@@ -1,0 +1,37 @@
+# Replicas that start while a host is down
+
+**The problem.** A server loads a price as it starts, and carries on if that fails. [Replicas that started during an outage](../bugs/bug-j1880-replica-starts-without-its-data.md)
+gave 60 of 60 answers with no price, also after the host was back. But the node sees the same of a server that only greets a
+collector, and that one must keep scaling.
+
+| Option | Result |
+|---|---|
+| Fail every start that lacks a host | Built earlier. A healthy server could not grow while its collector was down. |
+| Tell a load from a greeting by method or size | Not built. `GET /hello` gives `ok` and `GET /price` gives `5000`. |
+| Send such replicas only what others cannot take | Not built. Every node must know which nodes have sound ones, and a healthy server's sale would be routed as if most were full. |
+| Probe the host's port | Not built. It shows nothing of a host that answers 503, and takes connections that have no permit. |
+| Compare the sample's answer with the deploy's | Kept, where nothing else can explain a difference. |
+| Serve, and start again until a start has all its hosts | Kept, for all other cases. |
+
+**Refused on proof.** The deploy keeps a digest of the sample's answer. A replica that no host has answered runs the sample twice. If both
+answers agree and are not the deploy's, the start fails. An answer that names its process would fail too, so a node that has seen two such
+replicas differ stops comparing. That costs such a server one start on each node.
+
+**Otherwise provisional.** The replica serves. Its node has one provisional replica replaced after a quarter of the outage's length so
+far, between 2 and 30 s, by the steps of a release. A start that has all its hosts has all of them replaced. With no right to spare a try
+takes a replica out of service, so it comes four times as seldom, and after at least twenty start times. A load that ends up to 15 s after
+the server is ready is judged too.
+
+On two local nodes, with starts of 0.15 s and an outage of 5 s, every replica had its data 1.7 s after the host was back (one run, when the shortest pause was 1 s).
+
+**Wrong guess.** Go functions were thought to need nothing more. But their trial replicas had never been recorded, and only calls to
+`warmup_hosts` were noted, which a function without `clone:` does not have.
+
+**Costs.** A healthy server's newest replica on each node is restarted now and then while its collector is down. A server whose sample
+reports a missing host with status 200 cannot grow meanwhile; the error says why. At a full quota a Go function's drain now
+[waits for its hosts](../bugs/bug-j1724-drain-waits-for-an-optional-host.md), as a server's does.
+
+**What is left.** While the host is down, a replica whose sample does not show the loss gives wrong answers.
+
+**Tests.** `TestReplicasStartWithoutAHostThatTheyOnlyGreetButNotWithoutTheirData`, `TestReplicasThatStartedWithoutTheirDataAreReplacedOnceItIsBack`,
+`TestReplicasWhoseSampleNamesThemStartWithoutAHost`, `TestReplicasServeThroughAnOutageAndAreReplacedAfterIt`, `TestLoadThatEndsAfterItsServerIsReadyIsJudgedToo`.
