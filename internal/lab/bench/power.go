@@ -12,9 +12,6 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
-// bootTime is how long a fenced node stays off if no fault keeps it down.
-const bootTime = time.Second
-
 // A lifecycle is locked to kill, pause, stop or revive its node. It comes before run.mu.
 type lifecycle struct {
 	sync.Mutex
@@ -55,7 +52,7 @@ func (r *run) powerOff(ctx context.Context, n *local.Node) error {
 			return err
 		}
 		r.awaited(func() {
-			if r.until(ctx, r.now()+bootTime) {
+			if r.until(ctx, r.now()+power.BootTime) {
 				if err := mend(ctx); err != nil {
 					r.invalidate("%s could not be started after it was fenced: %v", n.Name, err)
 				}

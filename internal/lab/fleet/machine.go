@@ -22,6 +22,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/power"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/peer/identity"
@@ -53,6 +54,8 @@ type Options struct {
 	// Journal, if set, is a file that keeps the checker's record as the run goes
 	// on. If it exists, the machine has lost power and takes up its run again.
 	Journal string
+	// ConfirmPower gives the node a confirming command, which succeeds if the node that it names is off.
+	ConfirmPower bool
 	// Profile has the node profile its CPU over the scored window, into Data.
 	Profile bool
 
@@ -86,6 +89,9 @@ type machine struct {
 	clock    fleetClock
 	zero     time.Time // the scenario's second 0, on the monotonic clock
 
+	powerSwitches map[string]*power.Switch // by the node's flag
+	lifecycle     sync.Mutex               // held to kill, pause or revive the node; it comes before mu
+
 	mu      sync.Mutex // guards the rest
 	summary Summary
 	lives   []*life
@@ -98,6 +104,7 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 	m.summary = Summary{Policy: o.Policy.Name, Standby: o.Standby.String(), Seed: o.Scenario.Seed, Hardware: host.ThisMachine().String(), Conducted: o.Example != ""}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer m.closePower()
 	if err := m.setUp(); err != nil {
 		return nil, err
 	}
@@ -152,8 +159,6 @@ func (m *machine) setUp() error {
 		return errors.New("a fleet cannot run Knative's decider; use bench or sim for that policy")
 	case m.Policy.Scheduled:
 		return errors.New("a fleet does not announce its on-sale; use bench or sim for that policy")
-	case m.Scenario.Fleet.FenceAfter > 0:
-		return errors.New("a fleet has no fencing command; use bench for that scenario")
 	case slices.ContainsFunc(m.Scenario.Events, unsupported):
 		return errors.New("a fleet cannot slow a link, damage a disk, stop a node, or aim at an instance, a publisher, a voter or by rights; do that by hand, and tell merge with --fault")
 	}
@@ -178,6 +183,9 @@ func (m *machine) setUp() error {
 	m.near = m.nodeClient(m.Layout.voters()[0])
 	if m.Node != NoNode {
 		self := m.Layout.Nodes[m.Node]
+		if err := m.openPower(); err != nil {
+			return err
+		}
 		m.near, m.summary.Node = m.nodeClient(m.Node), self.Name
 		m.process = &nodeProcess{binary: m.Binary, args: m.nodeArgs(), logPath: filepath.Join(m.Data, "node.log")}
 		watched.Nodes = []check.Node{{Name: self.Name, Site: self.Site, Dir: m.nodeDir(), Key: identity.StorageKey(string(token)), PID: m.process.pid}}
@@ -291,6 +299,7 @@ func (m *machine) play(ctx context.Context) error {
 		tasks.Go(func() { m.followCores(limited) })
 		tasks.Go(func() { m.followPublishes(limited) })
 		tasks.Go(func() { m.keepJournal(limited) })
+		tasks.Go(func() { m.servePower(limited) })
 	}
 	if m.Example != "" {
 		tasks.Go(func() { m.conduct(limited) })

@@ -130,13 +130,18 @@ func (m *merger) note(format string, args ...any) {
 }
 
 func (m *merger) hardware() string {
-	counts := map[string]int{}
-	for _, one := range m.summaries {
+	counts, machines := map[string]int{}, map[string]bool{}
+	for i, one := range m.summaries {
 		counts[one.Hardware]++
+		machines[cmp.Or(one.Work.Machine, strconv.Itoa(i))] = true
+	}
+	each := "machines"
+	if len(machines) < len(m.summaries) {
+		each = fmt.Sprintf("parts of %d machines, each", len(machines))
 	}
 	var kinds []string
 	for _, kind := range slices.Sorted(maps.Keys(counts)) {
-		kinds = append(kinds, fmt.Sprintf("%d machines of %s", counts[kind], kind))
+		kinds = append(kinds, fmt.Sprintf("%d %s of %s", counts[kind], each, kind))
 	}
 	return strings.Join(kinds, "; ")
 }
@@ -243,6 +248,11 @@ func (m *merger) events(faults []OperatorFault) {
 			done.Note = fmt.Sprintf("the last was hit at %.2f s", last)
 		}
 		m.seen.Events = append(m.seen.Events, done)
+	}
+	for _, one := range m.summaries {
+		for _, at := range one.FencedAtS {
+			m.seen.Events = append(m.seen.Events, report.Event{AtS: at, Do: report.Fence, Hit: []string{one.Node}})
+		}
 	}
 	for _, f := range faults {
 		m.seen.Events = append(m.seen.Events, report.Event{

@@ -40,12 +40,12 @@ func (m *machine) nodeArgs() []string {
 	}
 	args := []string{
 		"lab", "node", settings.Flag(), "--name=" + l.Nodes[self].Name, "--site=" + l.Nodes[self].Site,
-		"--data=" + m.nodeDir(), "--token-file=" + m.TokenFile, "--advertise=" + l.Hosts[self],
+		"--data=" + m.nodeDir(), "--token-file=" + m.TokenFile, "--advertise=" + l.machine(self),
 		"--gateway-listen=" + l.listen(self, gatewayPort), "--control-listen=" + l.listen(self, controlPort),
 		"--peer-listen=" + l.listen(self, peerPort),
 		"--client-header=Content-Type", // a machine's generator stands for many buyers, so none may be told from another
 	}
-	args = append(args, m.Policy.NodeFlags(fleet, m.Standby)...)
+	args = slices.Concat(args, m.Policy.NodeFlags(fleet, m.Standby), m.fenceFlags())
 	voters := l.voters()
 	if len(voters) == 1 { // a fleet of two, whose disks last for one run
 		args = append(args, "--accept-lone-voter")
@@ -107,6 +107,17 @@ func (p *nodeProcess) signal(s syscall.Signal) error {
 		return os.ErrProcessDone
 	}
 	return syscall.Kill(-p.pid(), s)
+}
+
+// revive ends a kill or a pause. A paused node may have been fenced meanwhile.
+func (p *nodeProcess) revive(killed bool) error {
+	if killed {
+		<-p.gone()
+	}
+	if p.running() {
+		return p.signal(syscall.SIGCONT)
+	}
+	return p.start()
 }
 
 func (p *nodeProcess) kill() {

@@ -12,7 +12,7 @@ import (
 func (m *machine) openOffice(ctx context.Context) error {
 	m.office = backoffice.New(m.Scenario, nil, m.Layout.loopback(0, providerPort))
 	switch {
-	case !m.office.Audits() || m.Node == NoNode || m.Node > 0 && m.Layout.onLoopback(m.Node):
+	case !m.office.Audits() || m.Node == NoNode || m.Node > 0 && m.Layout.onLoopback(m.Node) || !m.Layout.firstOnMachine(m.Node):
 		return nil
 	case m.Journal != "":
 		return errors.New("the record of charges does not survive a loss of power; run without --journal, or without payment_ms")

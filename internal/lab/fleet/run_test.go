@@ -55,12 +55,12 @@ func TestRehearsalWithCalls(t *testing.T) {
 	}
 }
 
-// rehearse makes each machine an address of its own in 127/8, drawn so that runs do not meet.
+// rehearse makes each machine an address of its own in 127/8, drawn so that runs do not meet. Each has two nodes.
 func rehearse(t *testing.T, s *scenario.Scenario) *report.Report {
 	dir, binary := t.TempDir(), clustertest.LabBinary(t)
 	layout, network := Layout{Nodes: s.Fleet.Nodes(), Port: 7700}, rand.IntN(1<<14)
 	for i := range layout.Nodes {
-		layout.Hosts = append(layout.Hosts, fmt.Sprintf("127.%d.%d.%d", 128+network>>8, network&255, i+1))
+		layout.Hosts = append(layout.Hosts, fmt.Sprintf("127.%d.%d.%d+%d", 128+network>>8, network&255, i/2+1, i%2))
 	}
 	token := filepath.Join(dir, "token")
 	if err := os.WriteFile(token, []byte(identity.NewToken()), 0o600); err != nil {
@@ -101,6 +101,9 @@ func rehearse(t *testing.T, s *scenario.Scenario) *report.Report {
 	f := result.Functions["checkout"]
 	if len(result.Violations) > 0 || f.Good+f.Late == 0 || f.PeakInstances < 2 {
 		t.Errorf("%d answers from %d instances, events %v, violations %q", f.Good+f.Late, f.PeakInstances, result.Events, result.Violations)
+	}
+	if !strings.Contains(result.TimeTable, "checkout: has a ready instance") || result.Host.CPUMicrosPerRequest.Nodes == 0 {
+		t.Errorf("a request cost %+v, and time.md is:\n%s", result.Host.CPUMicrosPerRequest, result.TimeTable)
 	}
 	// A crowded machine may make the generator lag, but nothing may be missing.
 	for _, reason := range result.InvalidBecause {

@@ -44,14 +44,19 @@ func (m *machine) strike(ctx context.Context, index int, e scenario.Event) {
 	if !m.isVictim(ctx, index, e) {
 		return
 	}
+	m.lifecycle.Lock()
 	began := time.Now()
 	mend, err := m.hit(e)
 	if err != nil {
+		m.lifecycle.Unlock()
 		m.note("%s at %v missed: %v", e.Do, e.At, err)
 		return
 	}
 	over := m.struck(index, e, began)
+	m.lifecycle.Unlock()
 	if e.For > 0 && m.until(ctx, e.At+e.For) {
+		m.lifecycle.Lock()
+		defer m.lifecycle.Unlock()
 		if err := mend(); err != nil {
 			m.note("%s at %v could not be ended: %v", e.Do, e.At, err)
 		}
@@ -66,9 +71,9 @@ func (m *machine) hit(e scenario.Event) (mend func() error, err error) {
 	}
 	switch e.Do {
 	case scenario.Kill:
-		return func() error { <-m.process.gone(); return m.process.start() }, m.process.signal(syscall.SIGKILL)
+		return func() error { return m.process.revive(true) }, m.process.signal(syscall.SIGKILL)
 	case scenario.Pause:
-		return func() error { return m.process.signal(syscall.SIGCONT) }, m.process.signal(syscall.SIGSTOP)
+		return func() error { return m.process.revive(false) }, m.process.signal(syscall.SIGSTOP)
 	case scenario.StaleHeat:
 		return raise(&m.switches.StaleHeat), nil
 	}
@@ -174,8 +179,8 @@ func (m *machine) partition(ctx context.Context, index int, e scenario.Event) {
 		if sideOf[n.Name] == side {
 			continue
 		}
-		addr, err := net.ResolveIPAddr("ip", m.Layout.Hosts[i])
-		if err != nil || addr.IP.IsLoopback() {
+		addr, err := net.ResolveIPAddr("ip", m.Layout.machine(i))
+		if err != nil || addr.IP.IsLoopback() || m.Layout.machine(i) == m.Layout.machine(m.Node) {
 			m.note("the partition at %v missed: %s is no other machine", e.At, m.Layout.Hosts[i])
 			return
 		}
@@ -185,7 +190,7 @@ func (m *machine) partition(ctx context.Context, index int, e scenario.Event) {
 		return
 	}
 	began, over := time.Now(), func() {}
-	if err := changeRoutes("add", far); err != nil {
+	if err := changeRoutes("replace", far); err != nil {
 		m.note("the partition at %v missed: %v", e.At, err)
 	} else if side != "" {
 		over = m.struck(index, e, began)
@@ -193,6 +198,9 @@ func (m *machine) partition(ctx context.Context, index int, e scenario.Event) {
 	healed := e.For > 0 && m.until(ctx, e.At+e.For)
 	if !healed {
 		<-ctx.Done()
+	}
+	if !m.Layout.firstOnMachine(m.Node) {
+		far = nil
 	}
 	if err := changeRoutes("del", far); err != nil {
 		m.note("the partition at %v could not be ended: %v", e.At, err)
@@ -203,7 +211,7 @@ func (m *machine) partition(ctx context.Context, index int, e scenario.Event) {
 
 func changeRoutes(verb string, addresses []string) error {
 	var batch strings.Builder
-	for _, address := range addresses {
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		fmt.Fprintf(&batch, "route %s %s dev lo\n", verb, address)
 	}
 	cmd := exec.Command("ip", "-force", "-batch", "-")

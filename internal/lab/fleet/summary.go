@@ -26,7 +26,7 @@ const (
 	maxFileBytes = 64 << 20
 )
 
-// A Summary is all that one machine has to say of a run. Its file is under
+// A Summary is all that one node's part has to say of a run. Its file is under
 // 50 KB for a scenario with one function, a few more for each other one, and some 30 bytes more for each payment.
 type Summary struct {
 	Node      string    `json:"node,omitempty"`
@@ -54,6 +54,7 @@ type Summary struct {
 	Ledger    *backoffice.Ledger `json:"ledger,omitempty"`
 	Intake    bench.Intake       `json:"intake,omitzero"`
 	Hits      []Hit              `json:"hits,omitempty"`
+	FencedAtS []float64          `json:"fenced_at_s,omitempty"`
 	Notes     []string           `json:"notes,omitempty"`
 
 	Roots     []string                `json:"roots,omitempty"` // functions whose image was whole at the start
@@ -237,13 +238,16 @@ func WriteFile(path string, value any) error {
 	return os.WriteFile(path, packed.Bytes(), 0o644)
 }
 
-// ReadFiles loads what WriteFile saved.
-func ReadFiles[T Summary | Probe](paths []string) ([]T, error) {
-	values := make([]T, len(paths))
-	for i, path := range paths {
+// ReadFiles loads what WriteFile saved. A file may be several of those, one after the other.
+func ReadFiles[T Summary | Probe](paths []string) (values []T, err error) {
+	for _, path := range paths {
 		packed, err := os.ReadFile(path)
-		if err == nil {
-			err = decode(packed, &values[i])
+		for rest := bytes.NewReader(packed); err == nil; {
+			var value T
+			err = decodeNext(rest, &value)
+			if values = append(values, value); rest.Len() == 0 {
+				break
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
@@ -252,12 +256,19 @@ func ReadFiles[T Summary | Probe](paths []string) ([]T, error) {
 	return values, nil
 }
 
-func decode(packed []byte, value any) error {
-	r, err := gzip.NewReader(bytes.NewReader(packed))
+func decode(packed []byte, value any) error { return decodeNext(bytes.NewReader(packed), value) }
+
+func decodeNext(packed *bytes.Reader, value any) error {
+	r, err := gzip.NewReader(packed)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(io.LimitReader(r, maxFileBytes))
+	r.Multistream(false)
+	text, err := io.ReadAll(io.LimitReader(r, maxFileBytes))
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(value)
 }

@@ -132,7 +132,7 @@ func (m *machine) sampleWindow(ctx context.Context) {
 	last := m.cpu.Read(m.groups())
 	m.askStatus(ctx)
 	work := bench.WorkBetween(workBefore, m.work(last), last.UseSince(first))
-	work.Machine = m.Layout.Hosts[m.Node]
+	work.Machine = m.Layout.machine(m.Node)
 	executions := m.executions()
 	for function := range executions {
 		executions[function] -= before[function]

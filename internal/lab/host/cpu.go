@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -143,20 +144,35 @@ func GroupOf(pid int) int {
 	return group
 }
 
+// GroupRuns reports whether any process of a node's group has yet to end.
+func GroupRuns(group int) bool {
+	entries, _ := os.ReadDir("/proc")
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil || GroupOf(pid) != group {
+			return false
+		}
+		stat, exists := readProcess(pid)
+		return exists && !stat.ended
+	})
+}
+
 type processTicks struct {
 	own, reaped int64
 	parent      int
+	ended       bool // it is a zombie, and all its threads are gone
 }
 
 func readProcess(pid int) (processTicks, bool) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	// The second field is the program's name, which may hold anything.
 	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
-	const parent, user, system, reapedUser, reapedSystem = 1, 11, 12, 13, 14
-	if err != nil || len(fields) <= reapedSystem {
+	const state, parent, user, system, reapedUser, reapedSystem, threads = 0, 1, 11, 12, 13, 14, 17
+	if err != nil || len(fields) <= threads {
 		return processTicks{}, false
 	}
 	return processTicks{
+		ended:  fields[state] == "Z" && ticksIn(fields[threads]) <= 1,
 		parent: int(ticksIn(fields[parent])),
 		own:    ticksIn(fields[user]) + ticksIn(fields[system]),
 		reaped: ticksIn(fields[reapedUser]) + ticksIn(fields[reapedSystem]),

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,9 +38,9 @@ type place struct {
 func (p *place) register(cmd *cobra.Command, out string) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&p.hosts, "hosts", "", "file with one host for each of the scenario's nodes, site after site")
-	flags.StringVar(&p.host, "host", "", "this machine, as that file spells it")
-	flags.IntVar(&p.port, "port", 7700, "the first of the five ports that every machine uses")
+	flags.StringVar(&p.hosts, "hosts", "", "file with one host for each of the scenario's nodes, site after site; HOST+K is the Kth of several on one machine")
+	flags.StringVar(&p.host, "host", "", "this machine, as that file spells it. With HOST for HOST+0, HOST+1 and so on, all those run, each on cores of its own")
+	flags.IntVar(&p.port, "port", 7700, "the first of the eight ports that each node has; those of HOST+K lie 8K higher")
 	flags.StringVar(&p.out, "out", out, "the file to write")
 	cmd.MarkFlagRequired("hosts")
 }
@@ -50,10 +52,28 @@ func (p *place) resolve(cmd *cobra.Command, path string) (s *scenario.Scenario, 
 	if l, err = fleet.ReadLayout(s, p.hosts, p.port); err != nil {
 		return nil, l, 0, err
 	}
-	if node = l.Index(p.host); node == fleet.NoNode && p.host != "" {
+	if node = l.Index(p.host); node == fleet.NoNode && p.host != "" && len(l.NodesOn(p.host)) == 0 {
 		err = fmt.Errorf("%s does not list %s", p.hosts, p.host)
 	}
 	return s, l, node, err
+}
+
+// hasParts reports whether --host names a machine of several nodes, and not one of those.
+func (p *place) hasParts(l fleet.Layout) bool { return p.host != "" && l.Index(p.host) == fleet.NoNode }
+
+// runParts repeats this process's command line for each of the machine's nodes. Later flags replace earlier ones.
+func (p *place) runParts(cmd *cobra.Command, l fleet.Layout, more func(nth int, host string) []string) error {
+	own, forNode := os.Args[1:], []string(nil)
+	if dash := slices.Index(own, "--"); dash >= 0 {
+		own, forNode = own[:dash], own[dash:]
+	}
+	var parts []fleet.Part
+	for nth, node := range l.NodesOn(p.host) {
+		part := fleet.Part{Host: l.Hosts[node], Out: fmt.Sprint(p.out, ".", nth)}
+		part.Args = slices.Concat(own, []string{"--host=" + part.Host, "--out=" + part.Out}, more(nth, part.Host), forNode)
+		parts = append(parts, part)
+	}
+	return fleet.RunParts(cmd.Context(), parts, p.out)
 }
 
 func probeCommand() *cobra.Command {
@@ -68,6 +88,9 @@ func probeCommand() *cobra.Command {
 			_, layout, node, err := where.resolve(cmd, args[0])
 			if err != nil {
 				return err
+			}
+			if where.hasParts(layout) {
+				return where.runParts(cmd, layout, func(int, string) []string { return nil })
 			}
 			if node == fleet.NoNode || time.Now().Unix() > start {
 				return errors.New("a probe needs --host, and a --start that has not yet passed")
@@ -123,7 +146,7 @@ func fleetRunCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO.yaml [-- NODE FLAGS]",
 		Short: "Play this machine's part in a run: its node, its load, its faults and its checks",
-		Long: `Starts this machine's node, waits for the common start time, offers its share of
+		Long: `Starts this machine's node or nodes, waits for the common start time, offers its share of
 the load, and writes a summary when the run has ended. Exactly one machine needs
 --conduct: it deploys, starts the first instances and sets the start time. A
 machine without --host has no node.`,
@@ -134,6 +157,9 @@ machine without --host has no node.`,
 			if o.Scenario, o.Layout, o.Node, err = where.resolve(cmd, args[0]); err != nil {
 				return err
 			}
+			if where.hasParts(o.Layout) {
+				return where.runParts(cmd, o.Layout, func(nth int, host string) []string { return partFlags(o, share, nth, host) })
+			}
 			o.Standby = trial.standby
 			if o.Policy, err = trial.apply(cmd, o.Scenario); err != nil {
 				return err
@@ -142,11 +168,14 @@ machine without --host has no node.`,
 				return err
 			}
 			for _, host := range through {
-				node := o.Layout.Index(host)
-				if node == fleet.NoNode {
+				nodes := o.Layout.NodesOn(host)
+				if node := o.Layout.Index(host); node != fleet.NoNode {
+					nodes = []int{node}
+				}
+				if len(nodes) == 0 {
 					return fmt.Errorf("--deploy-through names %s, which %s does not list", host, where.hosts)
 				}
-				o.Through = append(o.Through, node)
+				o.Through = append(o.Through, nodes...)
 			}
 			if o.Binary, err = os.Executable(); err != nil {
 				return err
@@ -172,12 +201,30 @@ machine without --host has no node.`,
 	// With this a run's record outlasts a loss of power; its cost was not measured. It is off because it needs such storage.
 	// Use it in runs that cut the power, as in journal/measurements/real-machines.md.
 	flags.StringVar(&o.Journal, "journal", "", "a new file, on storage that keeps its power; the same command then takes up the run again after a loss of power")
+	// With this a lost site's rights can be fenced. It is off because the product's default has no such command. Use it to
+	// measure a cluster that has one; journal/decisions/fencing.md has what fencing gains.
+	flags.BoolVar(&o.ConfirmPower, "confirm-power", false, "give the nodes a confirming command, with which a whole dead site can be fenced")
 	// A profile shows where the CPU went. It is off because taking it disturbs the run, by how much was not measured. Use it
 	// to explain a loss, as in journal/decisions/chunks.md.
 	flags.BoolVar(&o.Profile, "cpu-profile", false, "profile the node over the scored window, into --data")
 	cmd.MarkFlagRequired("token-file")
 	cmd.MarkFlagRequired("data")
 	return cmd
+}
+
+// partFlags give each of a machine's nodes files of its own. The first alone conducts, or offers a share of the whole fleet's load.
+func partFlags(o fleet.Options, share string, nth int, host string) []string {
+	flags := []string{"--data=" + filepath.Join(o.Data, host)}
+	if o.Journal != "" {
+		flags = append(flags, fmt.Sprint("--journal=", o.Journal, ".", nth))
+	}
+	if nth > 0 {
+		flags = append(flags, "--conduct=")
+	}
+	if nth > 0 && share != "own" {
+		flags = append(flags, "--load=none")
+	}
+	return flags
 }
 
 func chooseShare(o *fleet.Options, text string) error {

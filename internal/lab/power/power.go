@@ -1,4 +1,4 @@
-// Package power gives the nodes of a cluster on one machine a fencing command, which
+// Package power gives the nodes of this machine a fencing command, which
 // asks the harness to do what a machine's management controller would.
 package power
 
@@ -11,7 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 )
+
+// BootTime is how long a fenced node stays off if no fault keeps it down.
+const BootTime = time.Second
 
 // A Switch takes the command's calls.
 type Switch struct {

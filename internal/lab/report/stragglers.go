@@ -39,12 +39,14 @@ const (
 	waiting  = "waiting"
 )
 
-// typicalWork is the median of each figure.
-func typicalWork(nodes map[string]NodeWork) NodeWork {
+// typicalWork is the median of each figure, over the nodes that stayed up.
+func typicalWork(nodes map[string]NodeWork, outages Outages) NodeWork {
 	middle := func(figure func(NodeWork) float64) float64 {
 		var values []float64
-		for _, w := range nodes {
-			values = append(values, figure(w))
+		for node, w := range nodes {
+			if len(outages[node]) == 0 {
+				values = append(values, figure(w))
+			}
 		}
 		return quantile(values, 0.5)
 	}

@@ -43,7 +43,7 @@ type timeTable struct {
 }
 
 func writeTimeTable(s *scenario.Scenario, r *Report, o Observations, losses Losses) string {
-	t := &timeTable{s: s, r: r, o: o, typical: typicalWork(o.Time.Nodes)}
+	t := &timeTable{s: s, r: r, o: o, typical: typicalWork(o.Time.Nodes, o.Outages)}
 	requests := map[string]int64{}
 	for name, f := range r.Functions {
 		requests[name], t.offered = f.Offered+f.Called, t.offered+f.Offered
