@@ -41,9 +41,11 @@ type conn struct {
 	heard     atomic.Bool // since the watchdog's last look
 	heardAt   atomic.Int64
 	suspect   atomic.Bool
-	swamped   atomic.Bool   // the outbox, for those who do not hold mu
-	roundTrip atomic.Int64  // the least that a ping has taken
-	echoed    atomic.Int64  // the age at which the last ping that was answered had been sent
+	swamped   atomic.Bool  // the outbox, for those who do not hold mu
+	roundTrip atomic.Int64 // the least that a ping has taken
+	echoed    atomic.Int64 // the age at which the last ping that was answered had been sent
+	lag       atomic.Int64 // see Mesh.Lag
+	clock     peerClock
 	silence   time.Duration // the watchdog's own
 	steadyAt  time.Duration // likewise: the age at which the stutter will have faded
 
@@ -68,6 +70,9 @@ type call struct {
 	timer   *time.Timer // that gives it up
 	paused  bool        // it waits for its own body
 	writing atomic.Bool // the caller itself is in a write
+
+	held      time.Duration // by the peer, before it replied
+	heldKnown bool
 
 	upload *sender // nil unless the call has a body
 
@@ -118,11 +123,17 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) read() {
 	c.ping()
 	r := frameReader{in: bufio.NewReaderSize(c, 8<<10)}
-	var spokeAt time.Duration
+	var spokeAt, longBegan time.Duration
 	for {
 		f, err := r.next()
 		if err != nil {
 			return
+		}
+		f.arrived = time.Duration(c.heardAt.Load())
+		if f.kind == kindLong {
+			longBegan = f.arrived
+		} else if len(f.payload) > turnBytes {
+			f.arrived = longBegan
 		}
 		// The sender's pings may be seconds behind in the network's queues.
 		if f.kind == kindPiece || f.kind == kindData {
@@ -155,18 +166,28 @@ func (c *conn) read() {
 			}
 		case kindMoved:
 			c.renewLimit(f.id)
+		case kindAlive:
+			c.hearHeld(f)
 		case kindPing:
-			c.sendLater(kindPong, f.id, nil)
+			c.clock.lagOf(time.Duration(f.id), f.arrived) // the first comes before any call can have filled the link
+			c.sendLater(kindPong, f.id, encodeDuration(c.age()))
 		case kindPong:
-			c.echoed.Store(int64(f.id))
-			if took, least := int64(c.age())-int64(f.id), c.roundTrip.Load(); least == 0 || took < least {
-				c.roundTrip.Store(took)
-			}
-			c.mu.Lock()
-			c.pinged = false
-			c.mu.Unlock()
+			c.hearPong(f)
 		}
 	}
+}
+
+func (c *conn) hearPong(f frame) {
+	c.echoed.Store(int64(f.id))
+	if took, least := int64(c.age())-int64(f.id), c.roundTrip.Load(); least == 0 || took < least {
+		c.roundTrip.Store(took)
+	}
+	if answered, ok := parseDuration(f.payload); ok {
+		c.clock.check(time.Duration(f.id), answered, time.Duration(c.roundTrip.Load()))
+	}
+	c.mu.Lock()
+	c.pinged = false
+	c.mu.Unlock()
 }
 
 // contain keeps a panic over one message from ending the node.
@@ -181,6 +202,7 @@ func (c *conn) contain(handle func()) {
 
 // accept starts serving a call, which can be cancelled from the next frame on.
 func (c *conn) accept(call frame) {
+	ctx := c.contextFor(call)
 	c.mu.Lock()                                               // so that Drain sees every call that it did not turn away
 	if c.serving[call.id] != nil || call.id > math.MaxInt64 { // its body's number would be another's
 		c.mu.Unlock()
@@ -192,7 +214,7 @@ func (c *conn) accept(call frame) {
 		c.sendLater(kindBusy, call.id, nil)
 		return
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(ctx)
 	c.serving[call.id] = cancel
 	var body Body
 	if call.kind == kindCallWithBody {
@@ -221,26 +243,31 @@ func (c *conn) serve(ctx context.Context, call frame, body Body) {
 		reply.client = c.clientOf(call.payload)
 	}
 	if rest != nil {
-		c.replyWithBody(reply, rest)
+		c.replyWithBody(call, reply, rest)
 		return
 	}
 	c.mu.Lock()
 	delete(c.serving, call.id)
+	flushFirst := c.tellHeld(call)
 	_, flush := c.queue(reply)
 	c.mu.Unlock()
-	if flush {
+	if flushFirst || flush {
 		c.flushAll()
 	}
 }
 
 // replyWithBody returns when the body has ended. Until then the call counts as being served.
-func (c *conn) replyWithBody(reply *message, rest Body) {
+func (c *conn) replyWithBody(call frame, reply *message, rest Body) {
 	id := reply.id
 	reply.kind = kindReplyWithBody
 	c.mu.Lock()
 	s := c.newSender(replyBodyID(id), reply.client, rest)
 	s.credit, s.started = firstWindow, true
+	flush := c.tellHeld(call)
 	c.mu.Unlock()
+	if flush {
+		go c.flushAll()
+	}
 	if s.send(reply) {
 		s.run()
 	} else {
@@ -294,8 +321,7 @@ func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts
 	}
 	call.ended.Add(1)
 	c.mu.Lock()
-	c.lastID++
-	call.id = c.lastID
+	call.id = c.nextCallID()
 	queued, flush := c.queue(&call.message)
 	if !queued {
 		c.mu.Unlock()
@@ -391,6 +417,7 @@ func (c *conn) answered(answer frame, err error) {
 	if call != nil {
 		delete(c.calls, answer.id)
 		call.withdraw()
+		c.noteLag(call, answer)
 		if answer.kind == kindReplyWithBody {
 			rest := c.newReceiver(replyBodyID(answer.id), firstWindow)
 			rest.opposite, call.rest = call.upload, rest

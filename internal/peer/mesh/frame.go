@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 )
 
 // A frame is the payload's length (4 bytes), a kind (1), a call's number (8),
@@ -24,7 +25,7 @@ const (
 	kindPing
 	kindPong
 	kindBusy  // answers a call that was not served, and will not be
-	kindAlive // says only that pieces are arriving
+	kindAlive // says that pieces are arriving, or how long a call was held (see lag.go)
 
 	// A long frame is sent in pieces, so that others can pass in between. One is
 	// under way at a time.
@@ -56,6 +57,7 @@ type frame struct {
 	kind    kind
 	id      uint64
 	payload []byte
+	arrived time.Duration // the age of the connection when it began to; the reader sets it
 }
 
 func sizeOf(parts [][]byte) (size int) {

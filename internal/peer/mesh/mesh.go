@@ -73,7 +73,8 @@ type Mesh struct {
 }
 
 type peer struct {
-	conn     *conn // the newest; either end may have dialled it
+	conn     *conn   // the newest; either end may have dialled it
+	open     []*conn // all; it is replaced, and never changed
 	dialling bool
 	waiting  [][]byte
 	redial   time.Duration
@@ -139,23 +140,30 @@ func (m *Mesh) Exchange(ctx context.Context, node string, timeout time.Duration,
 
 // Backlog is the bytes of long calls and replies that wait to be sent to the node.
 func (m *Mesh) Backlog(node string) (bytes int) {
-	for _, c := range m.allConns(nil) {
-		if c.node == node {
-			c.mu.Lock()
-			bytes += c.outbox.long.bytes
-			c.mu.Unlock()
-		}
+	for _, c := range m.connsOf(node) {
+		c.mu.Lock()
+		bytes += c.outbox.long.bytes
+		c.mu.Unlock()
 	}
 	return bytes
 }
 
 // Owes reports whether any of the Backlog is a reply for that client.
 func (m *Mesh) Owes(node string, client uint64) bool {
-	return slices.ContainsFunc(m.allConns(nil), func(c *conn) bool {
+	return slices.ContainsFunc(m.connsOf(node), func(c *conn) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return c.node == node && c.outbox.long.has(client)
+		return c.outbox.long.has(client)
 	})
+}
+
+func (m *Mesh) connsOf(node string) []*conn {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if p := m.peers[node]; p != nil {
+		return p.open
+	}
+	return nil
 }
 
 // Accept serves a connection that the named node has dialled, until it ends.
@@ -165,6 +173,7 @@ func (m *Mesh) Accept(raw net.Conn, node string) {
 	p := m.peer(node)
 	waiting := p.waiting
 	p.conn, p.waiting, p.redial = c, nil, 0
+	p.open = append(slices.Clip(p.open), c)
 	m.conns[c] = struct{}{}
 	m.mu.Unlock()
 
@@ -179,6 +188,7 @@ func (m *Mesh) Accept(raw net.Conn, node string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.conns, c)
+	p.open = slices.DeleteFunc(slices.Clone(p.open), func(other *conn) bool { return other == c })
 	if p.conn == c {
 		p.conn = nil
 	}
