@@ -15,6 +15,7 @@ func (l *lane) callNext() bool {
 	if l.job == nil || l.outcome != answered || l.calls == len(callees) {
 		if l.job != nil {
 			l.pool.called.Answered++
+			l.learnRests()
 		}
 		return false
 	}
@@ -32,6 +33,7 @@ func (l *lane) callNext() bool {
 	call.client, call.terms = l.job.buyer.client, chain.Inherit(terms)
 	d.fn.step(n.site).offered++
 	if budget, verdict := call.terms.Admit(n.Scenario.Deadline); verdict == chain.Admitted {
+		call.terms.Sooner = l.pool.rest(l.calls-1).Sooner(budget, l.job.due-l.job.attempts.Sooner-n.now)
 		d.enter(call, budget)
 	} else {
 		l.callEnded(call, noRoute)
@@ -51,6 +53,8 @@ func (l *lane) callEnded(call *buyer, r result) {
 	n.outside(func() { f.countAttempt(took, r) })
 	if r != answered {
 		l.outcome = callFailed
+	} else if l.job != nil {
+		l.job.callsEnded = append(l.job.callsEnded, n.now)
 	}
 	if call.adrift {
 		n.inSite(n.now, l)
@@ -58,6 +62,23 @@ func (l *lane) callEnded(call *buyer, r result) {
 	}
 	n.inSite(n.now+call.overhead, l)
 	n.site.spareCalls = append(n.site.spareCalls, call)
+}
+
+// rest is that of the function's nth call.
+func (d *deployment) rest(nth int) *chain.Rest {
+	if d.rests == nil {
+		d.rests = make([]chain.Rest, len(d.fn.callees))
+	}
+	return &d.rests[nth]
+}
+
+func (l *lane) learnRests() {
+	if l.outcome != answered {
+		return
+	}
+	for nth, ended := range l.job.callsEnded {
+		l.pool.rest(nth).Add(l.pool.now - ended)
+	}
 }
 
 func (d *deployment) callCounts() plan.CallCounts {

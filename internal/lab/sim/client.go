@@ -113,7 +113,7 @@ func (n *node) admit(b *buyer) {
 // enter takes a request from a client or from an instance.
 func (d *deployment) enter(b *buyer, budget time.Duration) {
 	b.visit = visit{buyer: b, here: d, worst: noRoute, due: d.now + budget}
-	b.visit.attempts = route.Attempts{Origin: route.Client, Repeatable: d.fn.idempotent, Call: b.terms.Depth > 0}
+	b.visit.attempts = route.Attempts{Origin: route.Client, Repeatable: d.fn.idempotent, Rank: b.terms.RankAt(d.fn.Priority), Sooner: b.terms.Sooner}
 	d.count(&d.entered)
 	b.visit.serve()
 }

@@ -50,8 +50,9 @@ type visit struct {
 	due      time.Duration // for the answer to leave; the budget, until it arrives
 
 	// While it is in the pool.
-	startBy time.Duration
-	request *fair.Request
+	startBy    time.Duration
+	request    *fair.Request
+	callsEnded []time.Duration
 
 	// While it is forwarded.
 	call   *conn
@@ -59,9 +60,10 @@ type visit struct {
 	place  int // in call.calls
 
 	// If it was forwarded: where from, and the wait to quote with the reply.
-	from   *conn
-	caller *visit
-	quote  time.Duration
+	from        *conn
+	caller      *visit
+	quote       time.Duration
+	sentAt, lag time.Duration // of the request, and then of its reply too
 }
 
 // A visitSet holds visits in no particular order, and removes one at once.
@@ -110,8 +112,8 @@ func (v *visit) serve() {
 		v.end(v.worst)
 		return
 	}
-	here := d.core.Prospect(v.buyer.client, v.buyer.terms.RankAt(d.fn.Priority), false)
-	choice := route.Choice{Verdict: route.Queue}
+	here := d.core.Prospect(v.buyer.client, v.attempts.Rank, false)
+	choice := route.AtOnce(here, v.due-d.now)
 	if !here.Immediate() {
 		choice = d.router.Place(d.now, &v.attempts, here, v.due-d.now)
 	}
@@ -124,7 +126,7 @@ func (v *visit) serve() {
 		v.end(v.worst)
 	default:
 		v.attempts.Stays()
-		v.startBy = d.now + route.StartBy(v.due-d.now, here.Service)
+		v.startBy = d.now + choice.StartBy
 		d.enqueue(v)
 	}
 }
@@ -189,8 +191,8 @@ func (v *visit) forward(to route.Choice) {
 	d := v.here
 	c := d.peers[to.Node].conn
 	v.callee = d.site.spareVisits.take()
-	*v.callee = visit{buyer: v.buyer, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v}
-	v.callee.attempts = route.Attempts{Origin: route.SameSite, Repeatable: v.attempts.Repeatable}
+	*v.callee = visit{buyer: v.buyer, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v, sentAt: d.now}
+	v.callee.attempts = route.Attempts{Origin: route.SameSite, Repeatable: v.attempts.Repeatable, Rank: v.attempts.Rank, Sooner: v.attempts.Sooner}
 	d.fn.step(d.site).forwarded++
 	if to.Remote {
 		v.callee.attempts.Origin = route.OtherSite
@@ -207,6 +209,7 @@ func (v *visit) run() {
 	if v.ended {
 		if v.from.other.hear() && v.caller.callee == v {
 			home, reusable := v.caller.here.site, !v.buyer.adrift
+			v.caller.lag = v.lag + v.lastLag(v.caller.here.node, v.here.node)
 			v.caller.replied(v.worst, v.quote)
 			if reusable {
 				home.spareVisits = append(home.spareVisits, v)
@@ -218,20 +221,34 @@ func (v *visit) run() {
 		return
 	}
 	n := v.from.node
-	v.here, v.due = n.deployments[v.buyer.Function], n.now+v.due
+	v.lag = v.lastLag(n, v.from.other.node)
+	expired := route.Expired(v.due, v.lag)
+	v.here, v.due = n.deployments[v.buyer.Function], n.now+v.due-v.lag
 	if v.attempts.Origin == route.OtherSite {
 		v.here.count(&v.here.fromOtherSites)
 	}
 	v.buyer.overhead += n.Costs.ForwardCPU + n.compute(n.machine, n.Costs.ForwardCPU, messageWakes)
+	if expired {
+		v.end(noRoute)
+		return
+	}
 	v.serve()
+}
+
+// lastLag is how much longer than at best the last message has taken to arrive at a node.
+func (v *visit) lastLag(at, from *node) time.Duration {
+	if lag := at.now - v.sentAt - at.roundTrip(from.machine)/2; lag >= noticedLag {
+		return lag
+	}
+	return 0
 }
 
 func (v *visit) replied(r result, quote time.Duration) {
 	v.call.calls.remove(v)
 	d := v.here
-	reply := route.Reply{Node: v.call.other.node.name, Wait: quote, Overloaded: r.refusal() && r != overShare}
+	reply := route.Reply{Node: v.call.other.node.name, Wait: quote, Lag: v.lag, Overloaded: r.refusal() && r != overShare}
 	d.router.Returned(d.now, &v.attempts, reply, v.due-d.now, d.Scenario.Deadline)
-	v.call, v.callee = nil, nil
+	v.call, v.callee, v.lag = nil, nil, 0
 	if r == answered || r == callFailed {
 		v.end(r)
 		return
@@ -256,7 +273,7 @@ func (v *visit) end(r result) {
 		b, now := v.buyer, d.now
 		d.outside(func() { d.attemptEnded(b, r, now) })
 	} else if !v.from.closed {
-		v.quote, _ = d.core.Outlook()
+		v.quote, v.sentAt = d.core.QuoteFor(v.attempts.Rank), d.now
 		bytes := d.Costs.ReplyBytes
 		if r != answered {
 			bytes = refusalBytes

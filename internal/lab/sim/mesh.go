@@ -16,6 +16,7 @@ const (
 	watchTick            = 20 * time.Millisecond
 	suspectAfter         = 60 * time.Millisecond
 	deadAfter            = 2 * time.Second
+	noticedLag           = 10 * time.Millisecond
 	pingAfter            = time.Second
 )
 

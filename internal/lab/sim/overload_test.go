@@ -24,3 +24,26 @@ func TestAFullQuotaIsFullyUsed(t *testing.T) {
 		}
 	}
 }
+
+// Each bound is a little above the share that the quota or the link leaves unserved, and far below what long queues lose.
+func TestTooMuchLoadCostsOnlyTheExcess(t *testing.T) {
+	for name, mostLost := range map[string]map[string]float64{
+		"shop-many-lanes-16": {"checkout": 7.5},
+		"retry-storm-12":     {"checkout": 50},
+		"shared-callee-8":    {"orders": 0.5, "crawl": 74},
+		"slow-uplink-12":     {"checkout": 13},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := options(t, "hard/"+name, policy.Default)
+			o.Standby = policy.StandbyOn
+			r := run(t, o)
+			for function, most := range mostLost {
+				got := r.Functions[function]
+				if lost := 100 - 100*float64(got.Good)/float64(got.Offered); lost > most || got.Late > got.Offered/50 {
+					t.Errorf("%s lost %.1f%%, and %d of %d were late", function, lost, got.Late, got.Offered)
+				}
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/allot"
+	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/instances"
 	rules "github.com/forktree/forktree/internal/plan/node"
@@ -23,6 +24,7 @@ type deployment struct {
 
 	redirections int // the function's, as the node last heard
 
+	rests                   []chain.Rest // by callee
 	router                  *route.Router
 	entered, fromOtherSites uint64
 	called                  plan.CallCounts

@@ -35,7 +35,7 @@ func (d *deployment) enqueue(v *visit) {
 
 func (d *deployment) await(v *visit) {
 	w := &waiter{visit: v}
-	w.Request, w.Rank = w, v.buyer.terms.RankAt(d.fn.Priority)
+	w.Request, w.Rank = w, v.attempts.Rank
 	if d.core.Enqueue(&w.Waiter) {
 		d.sweepBy(v.startBy)
 	} else {

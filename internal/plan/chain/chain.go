@@ -18,7 +18,10 @@ type Terms struct {
 	Priority int           // of the function that the client asked
 	Depth    int           // 0 for a client's request
 	Left     time.Duration // until a caller's timeout, after which nobody waits for the answer
-	Starting bool          // it is part of an instance's start or of a warm-up, and no client's
+	// Sooner is how long before the end of its own budget the answer is needed, if its buyer is to be in time.
+	// Being a difference, it stays true as the call waits and travels.
+	Sooner   time.Duration
+	Starting bool // it is part of an instance's start or of a warm-up, and no client's
 	// Finishing says that a stopping instance may be waiting for it, and has no later time to call.
 	Finishing bool
 }
@@ -28,6 +31,9 @@ type Rank struct{ priority, depth int }
 
 // RankAt returns the call's rank at a function of the given priority.
 func (t Terms) RankAt(priority int) Rank { return Rank{t.Priority - priority, t.Depth} }
+
+// OfCall reports whether another function waits for the request.
+func (r Rank) OfCall() bool { return r.depth > 0 }
 
 // Before reports whether a request goes ahead of one that is already queued.
 // Within a priority, work that has begun comes before new work, and the further on the sooner.
@@ -46,7 +52,7 @@ func Inherit(requests ...Terms) Terms {
 		t.Priority, t.Depth, t.Left = max(t.Priority, other.Priority), min(t.Depth, other.Depth), max(t.Left, other.Left)
 		t.Starting, t.Finishing = t.Starting && other.Starting, t.Finishing || other.Finishing
 	}
-	t.Depth++
+	t.Depth, t.Sooner = t.Depth+1, 0
 	return t
 }
 

@@ -27,17 +27,39 @@ func (p *Pool) outlook(state pool.State) (wait, service time.Duration) {
 
 // Prospect is what a client's request would find here. One that is exempt is admitted whatever the client's share.
 func (p *Pool) Prospect(client fair.Client, rank chain.Rank, exempt bool) (o route.Prospect) {
-	_, passed := p.placeFor(rank)
-	state := p.State().Passing(passed)
+	state := p.stateFor(rank)
 	o.Wait, o.Service = p.outlook(state)
 	o.Standing, o.Stranded, o.Grows = p.Sizer.Standing(state), p.Sizer.Stranded(state), p.Sizer.Grows(state)
-	o.Doubt = p.Sizer.Doubt(state)
+	o.Doubt, o.Deadline, o.FullFor = p.Sizer.Doubt(state), p.Sizer.Deadline, p.fullFor(state, o.Wait)
 	q := fair.Queue{Lanes: p.Sizer.Shareable(state, p.Startable)}
 	if p.ready > 0 && o.Wait < pool.Never && !o.Grows {
 		q.Wait = o.Wait
 	}
 	o.Admitted = exempt || p.shares.Admits(p.host.Now(), client, q)
 	return o
+}
+
+// fullFor is route.Prospect.FullFor, for a request that would wait so long.
+func (p *Pool) fullFor(state pool.State, wait time.Duration) time.Duration {
+	now := p.host.Now()
+	if wait == 0 || p.ready == 0 {
+		p.calmAt = now
+	}
+	if p.starting > 0 || p.Sizer.Reach(state) > p.ready {
+		return 0
+	}
+	return now - p.calmAt
+}
+
+// QuoteFor is the wait that a request of that rank would find here.
+func (p *Pool) QuoteFor(rank chain.Rank) time.Duration {
+	wait, _ := p.outlook(p.stateFor(rank))
+	return wait
+}
+
+func (p *Pool) stateFor(rank chain.Rank) pool.State {
+	_, passed := p.placeFor(rank)
+	return p.State().Passing(passed)
 }
 
 // possibleLanes counts those of the starts that a queue would bring.

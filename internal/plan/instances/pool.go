@@ -92,6 +92,7 @@ type Pool struct {
 	running []running // oldest first
 	shares  fair.Shares
 	alarmed bool
+	calmAt  time.Duration // when a request last had no wait here, or found no instance
 
 	turns    pool.Turns // between the two revisions of a split
 	remixer  pool.Remixer

@@ -3,18 +3,31 @@ package route
 import (
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/plan/pool"
 )
 
-// A Prospect is what a request would find in this node's own queue.
-type Prospect struct {
-	Wait, Service, Doubt      time.Duration
-	Standing, Stranded, Grows bool // as in Question
-	Admitted                  bool // it may join the queue
-}
+// MaxForwards is how many nodes a request is offered to before it is refused.
+// See misrouted for the offers that do not count.
+const MaxForwards = 3
 
-// Immediate says that the request can start here at once, so that no router need be asked.
-func (p Prospect) Immediate() bool { return p.Admitted && p.Wait == 0 }
+// ReplyMargin is how long, beyond the function's own limits, a node waits for a
+// peer that is alive. The promise allows a second, in which the error must leave too.
+const ReplyMargin = 750 * time.Millisecond
+
+// Expired reports whether the link's lag has used up the budget that a request was sent with. It must then not run.
+func Expired(budget, lag time.Duration) bool { return lag > 0 && lag >= budget }
+
+// misrouted reports whether a refusal that quoted this wait costs the request no
+// try. A client's request can wait for a better table, and the windows keep it
+// from going round meanwhile.
+func misrouted(origin Origin, wait time.Duration) bool { return origin == Client && wait >= pool.Never }
+
+// outOfTime reports whether a request was refused only because it had used up most of its
+// deadline. A new one would have been taken, so the refusal must not narrow the window.
+func outOfTime(budget, deadline, wait time.Duration) bool {
+	return budget < deadline/2 && wait > budget/4 && wait < deadline/4
+}
 
 // A Trouble is why an attempt brought no answer.
 type Trouble uint8
@@ -34,10 +47,12 @@ const (
 type Attempts struct {
 	Origin     Origin
 	Repeatable bool
-	Call       bool // as in Question
+	Rank       chain.Rank
+	Sooner     time.Duration // as in chain.Terms
 
-	made int
-	ran  bool // perhaps
+	made   int
+	sentAt time.Duration // when it was last forwarded
+	ran    bool          // perhaps
 	// A rerouted request had a place in this node's queue. It goes to a free lane if it can, or else gets that place back.
 	rerouted bool
 }
@@ -48,21 +63,27 @@ func (a *Attempts) Begin() bool {
 	return a.made <= MaxForwards
 }
 
+// AtOnce is the choice for an attempt whose prospect is Immediate.
+func AtOnce(here Prospect, budget time.Duration) Choice {
+	return Choice{Verdict: Queue, StartBy: startBy(budget, here.Service)}
+}
+
 // Place chooses for an attempt whose prospect is not Immediate. After Forward, call Returned.
 // Any other verdict holds only if the request is admitted here.
 func (r *Router) Place(now time.Duration, a *Attempts, here Prospect, budget time.Duration) Choice {
 	if !here.Admitted {
 		here.Wait = pool.Never
 	}
-	choice := r.Choose(now, Question{
-		Origin: a.Origin, Call: a.Call, Budget: budget, Wait: here.Wait, Service: here.Service, Doubt: here.Doubt,
-		Standing: here.Standing, Stranded: here.Stranded || a.rerouted && here.Standing, Grows: here.Grows,
-	})
+	here.Stranded = here.Stranded || a.rerouted && here.Standing
+	choice := r.choose(now, Question{Origin: a.Origin, Rank: a.Rank, Budget: budget, Sooner: a.Sooner, Prospect: here})
 	switch {
 	case choice.Verdict == Forward:
-		r.Sent(choice.Node)
+		r.sent(queue{choice.Node, a.Rank})
+		a.sentAt = now
 	case choice.Verdict == Refuse && a.rerouted && a.Origin == Client:
 		choice.Verdict = Queue
+	case choice.Verdict == Refuse && here.Admitted && r.pressure(now, here) != passing:
+		r.refusedAt = now
 	}
 	return choice
 }
@@ -71,17 +92,20 @@ func (r *Router) Place(now time.Duration, a *Attempts, here Prospect, budget tim
 type Reply struct {
 	Node       string
 	Wait       time.Duration // that it quoted
+	Lag        time.Duration // see linkWindow
 	Overloaded bool          // it had no room for the request
 }
 
 // Returned takes the reply to a request that now has so much left of its deadline.
 func (r *Router) Returned(now time.Duration, a *Attempts, reply Reply, budget, deadline time.Duration) {
-	r.Replied(now, reply.Node, reply.Wait)
-	if !reply.Overloaded || OutOfTime(budget, deadline, reply.Wait) {
+	from := queue{reply.Node, a.Rank}
+	r.replied(now, from, reply.Wait)
+	r.travelled(now, from, now-a.sentAt, reply.Lag, deadline)
+	if !reply.Overloaded || outOfTime(budget, deadline, reply.Wait) {
 		return
 	}
-	r.Refused(now, reply.Node)
-	if Misrouted(a.Origin, reply.Wait) || a.Origin == Client && r.HasSpare() {
+	r.refused(now, from)
+	if misrouted(a.Origin, reply.Wait) || a.Origin == Client && r.HasSpare() {
 		a.made--
 	}
 }
@@ -127,5 +151,5 @@ func (r *Router) Paused(a *Attempts, pause, budget time.Duration) (again bool) {
 
 // WouldForward reports whether a new request would go to another node.
 func (r *Router) WouldForward(now, wait, service, doubt, deadline time.Duration) bool {
-	return r.Choose(now, Question{Origin: Client, Budget: deadline, Wait: wait, Service: service, Doubt: doubt}).Verdict == Forward
+	return r.choose(now, Question{Origin: Client, Budget: deadline, Prospect: Prospect{Wait: wait, Service: service, Doubt: doubt}}).Verdict == Forward
 }

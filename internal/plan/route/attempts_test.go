@@ -14,7 +14,7 @@ func TestRefusalsEarlyInAScaleOutLeaveARequestItsAttempts(t *testing.T) {
 		r, a := onePeer(), Attempts{Origin: origin}
 		r.SetTable(0, &Table{Peers: r.table.Peers, Expecting: expecting}, func(string) {})
 		for a.Begin() && now < deadline {
-			r.Sent("peer")
+			r.sent(peer)
 			now += hop
 			r.Returned(now, &a, Reply{Node: "peer", Wait: 8 * time.Second, Overloaded: true}, deadline-now, deadline)
 		}

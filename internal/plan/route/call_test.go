@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/plan/chain"
 )
 
 func TestACallLeavesItsSiteOnlyForAShorterWait(t *testing.T) {
@@ -19,9 +21,10 @@ func TestACallLeavesItsSiteOnlyForAShorterWait(t *testing.T) {
 	} {
 		r := New("here", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
 		r.SetTable(0, &c.table, func(string) {})
-		for isCall, want := range map[bool]Verdict{false: c.client, true: c.call} {
-			if got := r.Choose(0, Question{Call: isCall, Budget: 250 * ms, Wait: c.wait, Service: 4 * ms}).Verdict; got != want {
-				t.Errorf("behind a wait of %v, call %t: verdict %d, want %d", c.wait, isCall, got, want)
+		for depth, want := range []Verdict{c.client, c.call} {
+			rank := chain.Terms{Depth: depth}.RankAt(0)
+			if got := r.choose(0, Question{Rank: rank, Budget: 250 * ms, Prospect: Prospect{Wait: c.wait, Service: 4 * ms}}).Verdict; got != want {
+				t.Errorf("behind a wait of %v, at depth %d: verdict %d, want %d", c.wait, depth, got, want)
 			}
 		}
 	}

@@ -12,17 +12,19 @@ import (
 func TestSilentPeersAreWaitedForOnlyByANodeWithNoInstance(t *testing.T) {
 	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return false })
 	r.SetTable(0, &Table{Peers: []Peer{{Node: "peer", Weight: 1}}}, func(string) {})
-	r.Sent("peer")
-	r.Replied(0, "peer", 0)
+	r.sent(peer)
+	r.replied(0, peer, 0)
 	for wait, want := range map[time.Duration]Verdict{pool.Never: Park, time.Second: Refuse} {
-		q := Question{Origin: Client, Budget: 250 * time.Millisecond, Wait: wait, Service: 3 * time.Millisecond}
-		if got := r.Choose(0, q).Verdict; got != want {
+		q := Question{Origin: Client, Budget: 250 * time.Millisecond, Prospect: Prospect{Wait: wait, Service: 3 * time.Millisecond}}
+		if got := r.choose(0, q).Verdict; got != want {
 			t.Errorf("with a wait of %v here, the verdict is %v; want %v", wait, got, want)
 		}
 	}
 }
 
 const testBudget, testService = 250 * time.Millisecond, 3 * time.Millisecond
+
+var peer = queue{node: "peer"}
 
 func onePeer() *Router {
 	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
@@ -31,38 +33,38 @@ func onePeer() *Router {
 }
 
 func TestSlowHopsKeepRequestsAtHome(t *testing.T) {
-	q := Question{Origin: Client, Budget: testBudget, Wait: 30 * time.Millisecond, Service: testService}
+	q := Question{Origin: Client, Budget: testBudget, Prospect: Prospect{Wait: 30 * time.Millisecond, Service: testService}}
 	for hop, want := range map[time.Duration]Verdict{time.Millisecond: Forward, 50 * time.Millisecond: Queue} {
 		r, now := onePeer(), time.Duration(0)
-		for i := 0; i < 50 && r.Choose(now, q).Verdict == Forward; i++ {
-			r.Sent("peer")
+		for i := 0; i < 50 && r.choose(now, q).Verdict == Forward; i++ {
+			r.sent(peer)
 			now += testService + hop
-			r.Replied(now, "peer", 0)
+			r.replied(now, peer, 0)
 		}
-		if got := r.Choose(now, q).Verdict; got != want {
+		if got := r.choose(now, q).Verdict; got != want {
 			t.Errorf("with hops of %v the verdict is %v, want %v", hop, got, want)
 		}
-		if r.Choose(now+2*time.Second, q).Verdict != Forward {
+		if r.choose(now+2*time.Second, q).Verdict != Forward {
 			t.Errorf("hops of %v were never tried again", hop)
 		}
 	}
 }
 
 func TestANodeThatRefusesIsOfferedLittle(t *testing.T) {
-	r, q := onePeer(), Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}
+	r, q := onePeer(), Question{Origin: Client, Budget: testBudget, Prospect: Prospect{Wait: pool.Never, Service: testService}}
 	offer := func(now time.Duration) (sent int) {
-		for ; sent < 10 && r.Choose(now, q).Verdict == Forward; sent++ {
-			r.Sent("peer")
+		for ; sent < 10 && r.choose(now, q).Verdict == Forward; sent++ {
+			r.sent(peer)
 		}
 		return sent
 	}
-	r.Sent("peer")
-	r.Replied(0, "peer", 100*time.Millisecond)
-	r.Refused(0, "peer")
+	r.sent(peer)
+	r.replied(0, peer, 100*time.Millisecond)
+	r.refused(0, peer)
 	if atOnce, later := offer(0), offer(pause); atOnce != 0 || later != 1 {
 		t.Errorf("it was offered %d at once and %d after the pause, want 0 and 1", atOnce, later)
 	}
-	r.Replied(2*pause, "peer", 0)
+	r.replied(2*pause, peer, 0)
 	if sent := offer(2 * pause); sent != 10 {
 		t.Errorf("once its queue had gone it was offered only %d", sent)
 	}
@@ -70,16 +72,16 @@ func TestANodeThatRefusesIsOfferedLittle(t *testing.T) {
 
 // refuse has the peer turn one request down, quoting a wait.
 func refuse(r *Router, now, wait time.Duration) {
-	r.Sent("peer")
-	r.Replied(now, "peer", wait)
-	r.Refused(now, "peer")
+	r.sent(peer)
+	r.replied(now, peer, wait)
+	r.refused(now, peer)
 }
 
 // burst is how many of ten requests at once a node with no instance forwards.
 func burst(r *Router, now time.Duration) (sent int) {
-	q := Question{Origin: Client, Budget: 5 * time.Second, Wait: pool.Never, Service: testService}
-	for ; sent < 10 && r.Choose(now, q).Verdict == Forward; sent++ {
-		r.Sent("peer")
+	q := Question{Origin: Client, Budget: 5 * time.Second, Prospect: Prospect{Wait: pool.Never, Service: testService}}
+	for ; sent < 10 && r.choose(now, q).Verdict == Forward; sent++ {
+		r.sent(peer)
 	}
 	return sent
 }
@@ -99,11 +101,11 @@ func TestAnOldRefusalDoesNotNarrowTheNextBurst(t *testing.T) {
 }
 
 func TestARefusalByANodeWithNoInstanceIsNoOverload(t *testing.T) {
-	q := Question{Origin: Client, Budget: 5 * time.Second, Wait: pool.Never, Service: testService}
+	q := Question{Origin: Client, Budget: 5 * time.Second, Prospect: Prospect{Wait: pool.Never, Service: testService}}
 	for quoted, want := range map[time.Duration]Verdict{pool.Never: Park, 10 * time.Second: Refuse} {
 		r := onePeer()
 		refuse(r, 0, quoted)
-		if got := r.Choose(0, q).Verdict; got != want {
+		if got := r.choose(0, q).Verdict; got != want {
 			t.Errorf("after a refusal that quoted %v the verdict is %v, want %v", quoted, got, want)
 		}
 	}
@@ -113,7 +115,7 @@ func TestARefusalByANodeWithNoInstanceIsNoOverload(t *testing.T) {
 	if sent := burst(r, pause); sent != 1 {
 		t.Fatalf("a node with no instance was offered %d", sent)
 	}
-	r.Replied(2*pause, "peer", 100*time.Millisecond)
+	r.replied(2*pause, peer, 100*time.Millisecond)
 	if sent := burst(r, 2*pause); sent != 10 {
 		t.Errorf("once it had an instance it was offered only %d", sent)
 	}
@@ -123,12 +125,12 @@ func TestLargeFleetOffersAFarNodeLittleUntilItAnswers(t *testing.T) {
 	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
 	r.SetTable(0, &Table{Sites: []Site{{Nodes: []string{"peer"}, Weight: 1}}, Export: 1, Senders: 800}, func(string) {})
 	first := burst(r, 0)
-	q := Question{Origin: Client, Budget: 5 * time.Second, Wait: pool.Never, Service: testService}
-	if verdict := r.Choose(0, q).Verdict; first != 2 || verdict != Park {
+	q := Question{Origin: Client, Budget: 5 * time.Second, Prospect: Prospect{Wait: pool.Never, Service: testService}}
+	if verdict := r.choose(0, q).Verdict; first != 2 || verdict != Park {
 		t.Fatalf("it was offered %d, and the next request's verdict is %v", first, verdict)
 	}
 	for range first {
-		r.Replied(pause, "peer", 0)
+		r.replied(pause, peer, 0)
 	}
 	if second := burst(r, pause); second != 2*first {
 		t.Errorf("after its answers it was offered %d", second)
@@ -143,7 +145,7 @@ func TestAnyNodeOfASiteIsFoundIfItAloneAnswers(t *testing.T) {
 		for now := time.Duration(0); now < 3*time.Second; now += 25 * time.Millisecond {
 			r.SetTable(now, table, func(node string) { dialled[node] = true })
 		}
-		if got := r.Choose(3*time.Second, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}); got.Node != answers {
+		if got := r.choose(3*time.Second, Question{Origin: Client, Budget: testBudget, Prospect: Prospect{Wait: pool.Never, Service: testService}}); got.Node != answers {
 			t.Errorf("only %s answers, and the choice is %+v", answers, got)
 		}
 		if i < entrances && len(dialled) != entrances {
@@ -177,7 +179,7 @@ func TestAnyNodeOfAFurtherSiteIsFoundIfItAloneAnswers(t *testing.T) {
 					t.Fatalf("%d nodes were dialled at once", len(dialled)-before)
 				}
 			}
-			if got := r.Choose(now, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}); got.Node != answers {
+			if got := r.choose(now, Question{Origin: Client, Budget: testBudget, Prospect: Prospect{Wait: pool.Never, Service: testService}}); got.Node != answers {
 				t.Errorf("only %s answers, and the choice is %+v", answers, got)
 			}
 			if lost := r.Lost(now); lost != (answers != "near") {
@@ -204,7 +206,7 @@ func TestOnlySiteThatAnswersIsKeptWhenItCeasesToBeNear(t *testing.T) {
 			table.Further = nil
 		}
 		r.SetTable(now, table, func(string) {})
-		if got := r.Choose(now, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}); got.Node != "a" {
+		if got := r.choose(now, Question{Origin: Client, Budget: testBudget, Prospect: Prospect{Wait: pool.Never, Service: testService}}); got.Node != "a" {
 			t.Fatalf("at %v the choice is %+v", now, got)
 		}
 	}
@@ -213,21 +215,21 @@ func TestOnlySiteThatAnswersIsKeptWhenItCeasesToBeNear(t *testing.T) {
 func TestRunningPeerIsPreferredToASlowStartThatSeemsNear(t *testing.T) {
 	for doubt, want := range map[time.Duration]Verdict{0: Queue, time.Second: Forward} {
 		r := onePeer()
-		r.Sent("peer")
-		r.Replied(0, "peer", 80*time.Millisecond)
-		q := Question{Origin: Client, Budget: testBudget, Wait: 40 * time.Millisecond, Service: testService, Doubt: doubt}
-		if got := r.Choose(0, q).Verdict; got != want {
+		r.sent(peer)
+		r.replied(0, peer, 80*time.Millisecond)
+		q := Question{Origin: Client, Budget: testBudget, Prospect: Prospect{Wait: 40 * time.Millisecond, Service: testService, Doubt: doubt}}
+		if got := r.choose(0, q).Verdict; got != want {
 			t.Errorf("with a doubt of %v the verdict is %v, want %v", doubt, got, want)
 		}
 	}
 }
 
 func TestPeerThatHasYetToAnswerIsSentFewRequests(t *testing.T) {
-	q := Question{Origin: Client, Budget: time.Second, Wait: 100 * time.Millisecond, Service: testService}
+	q := Question{Origin: Client, Budget: time.Second, Prospect: Prospect{Wait: 100 * time.Millisecond, Service: testService}}
 	r, sent := onePeer(), 0
 	for now := time.Minute; now < time.Minute+200*time.Millisecond; now += 5 * time.Millisecond {
-		if r.Choose(now, q).Verdict == Forward {
-			r.Sent("peer")
+		if r.choose(now, q).Verdict == Forward {
+			r.sent(peer)
 			sent++
 		}
 	}
@@ -240,9 +242,9 @@ func TestNodeWhoseLanesAreSpokenForWaitsOnlyForAnInstanceThatIsNear(t *testing.T
 	for next, want := range map[time.Duration]Verdict{0: Refuse, 30 * time.Millisecond: Park, time.Minute: Refuse} {
 		r := onePeer()
 		r.SetTable(0, &Table{Peers: []Peer{{Node: "peer", Weight: 1}}, SlowRequests: true, NextInstance: next}, func(string) {})
-		r.Sent("peer")
-		r.Replied(0, "peer", time.Second)
-		if got := r.Choose(0, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}).Verdict; got != want {
+		r.sent(peer)
+		r.replied(0, peer, time.Second)
+		if got := r.choose(0, Question{Origin: Client, Budget: testBudget, Prospect: Prospect{Wait: pool.Never, Service: testService}}).Verdict; got != want {
 			t.Errorf("with an instance due in %v the verdict is %v, want %v", next, got, want)
 		}
 	}

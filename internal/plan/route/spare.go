@@ -53,10 +53,12 @@ func (r *Router) freeInSite() (free int) {
 // hearOfFreeLanes takes the table's word on the nodes that have owed a reply for longer than the table is old.
 func (r *Router) hearOfFreeLanes(now time.Duration) {
 	hear := func(node string, free int, roundTrip time.Duration) {
-		q := r.quotes[node]
-		if q != nil && len(q.due) > 0 && now > max(q.at, q.owedSince)+pool.SlowRequest+2*roundTrip {
-			earned := max(q.window.earned, len(q.due)+min(free, len(q.due)))
-			*q = quote{at: now, due: q.due, window: window{earned: earned}}
+		for _, rank := range r.ranks {
+			q := r.quotes[queue{node, rank}]
+			if q != nil && len(q.due) > 0 && now > max(q.at, q.owedSince)+pool.SlowRequest+2*roundTrip {
+				earned := max(q.window.earned, len(q.due)+min(free, len(q.due)))
+				*q = quote{at: now, due: q.due, window: window{earned: earned}, link: q.link}
+			}
 		}
 	}
 	for _, p := range r.table.Peers {

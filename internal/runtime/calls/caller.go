@@ -32,6 +32,7 @@ type Caller struct {
 	firstRehearsedAt time.Time
 	boughtAt         time.Time // when it last got a real one
 	stopping         bool
+	rests            []chain.Rest // by callee
 }
 
 var lastSerial atomic.Uint64
@@ -43,7 +44,7 @@ func (l *Listener) NewCaller(fn manifest.Function) *Caller {
 	}
 	return &Caller{
 		Function: fn.Name, Serial: lastSerial.Add(1), gateway: l, callees: fn.Calls, priority: fn.Priority, timeout: fn.Timeout,
-		startsUntil: time.Now().Add(fn.WarmupTimeout),
+		startsUntil: time.Now().Add(fn.WarmupTimeout), rests: make([]chain.Rest, len(fn.Calls)),
 	}
 }
 
@@ -84,6 +85,9 @@ type Request struct {
 	began     time.Time
 	untimed   bool
 	alarm     *alarm // nil until it waits for a call
+
+	due        time.Time // see WithDue; zero for the node's own
+	firstCalls []*firstCall
 }
 
 // Expect describes an encoded request that the instance is about to get. The caller may be nil, and so is the result then.
@@ -98,6 +102,7 @@ func (c *Caller) Expect(ctx context.Context, encoded []byte) *Request {
 	}}
 	r.rehearsal = field(abi.RehearsalHeader) != nil
 	r.inherited, _ = ctx.Value(termsKey{}).(timedTerms)
+	r.due, _ = ctx.Value(dueKey{}).(time.Time)
 	return r
 }
 
@@ -144,6 +149,7 @@ func (r *Request) End() {
 	defer r.caller.mu.Unlock()
 	if at := slices.Index(r.caller.open, r); at >= 0 {
 		r.endAlarm()
+		r.learnRests()
 		r.caller.open = slices.Delete(r.caller.open, at, at+1)
 	}
 }
@@ -180,8 +186,10 @@ type Call struct {
 	// ForRequest says that a client or another function waits for the call, as far as the node can tell.
 	ForRequest bool
 
-	caller *Caller
-	late   bool
+	caller  *Caller
+	request *Request   // nil unless only one can have made the call
+	first   *firstCall // see Hurry
+	late    bool
 }
 
 // BeginCall works out a call's terms from the requests that may have made it.
@@ -207,7 +215,7 @@ func (c *Caller) BeginCall(clues Clues, priority *int) Call {
 	case 0: // a start, a hook or a timer
 		terms = append(terms, chain.Terms{Priority: *priority, Left: chain.Unhurried, Starting: now.Before(c.startsUntil)})
 	case 1:
-		made.Origin = requests[0].Origin
+		made.request, made.Origin = requests[0], requests[0].Origin
 	}
 	made.Terms = chain.Inherit(terms...)
 	made.Terms.Depth = max(made.Terms.Depth, min(clues.Depth, chain.MaxDepth)+1)

@@ -16,6 +16,7 @@ const (
 	DepthHeader     = "Forktree-Call-Depth"
 	PriorityHeader  = "Forktree-Priority"
 	TimeLeftHeader  = "Forktree-Time-Left-Ms"
+	soonerHeader    = "Forktree-Needed-Sooner-Ms"
 	startingHeader  = "Forktree-Caller-Starting"
 	finishingHeader = "Forktree-Caller-Finishing"
 )
@@ -30,6 +31,9 @@ func AddTerms(request *abi.Builder, caller string, t chain.Terms) {
 	request.AddField([]byte(DepthHeader), strconv.AppendInt(digits[:0], int64(t.Depth), 10))
 	request.AddField([]byte(PriorityHeader), strconv.AppendInt(digits[:0], int64(t.Priority), 10))
 	request.AddField([]byte(TimeLeftHeader), strconv.AppendInt(digits[:0], t.Left.Milliseconds(), 10))
+	if t.Sooner > 0 {
+		request.AddField([]byte(soonerHeader), strconv.AppendInt(digits[:0], t.Sooner.Milliseconds(), 10))
+	}
 	if t.Starting {
 		request.AddField([]byte(startingHeader), []byte("1"))
 	}
@@ -47,10 +51,13 @@ func ReadTerms(request []byte) (t chain.Terms, isCall bool) {
 		n, _ := strconv.Atoi(string(abi.RequestField(request, []byte(name)))) // a gateway wrote it
 		return n
 	}
-	left := time.Duration(number(TimeLeftHeader)) * time.Millisecond
-	starting := abi.RequestField(request, []byte(startingHeader)) != nil
-	finishing := abi.RequestField(request, []byte(finishingHeader)) != nil
-	return chain.Terms{Priority: number(PriorityHeader), Depth: number(DepthHeader), Left: left, Starting: starting, Finishing: finishing}, true
+	return chain.Terms{
+		Priority: number(PriorityHeader), Depth: number(DepthHeader),
+		Left:      time.Duration(number(TimeLeftHeader)) * time.Millisecond,
+		Sooner:    time.Duration(number(soonerHeader)) * time.Millisecond,
+		Starting:  abi.RequestField(request, []byte(startingHeader)) != nil,
+		Finishing: abi.RequestField(request, []byte(finishingHeader)) != nil,
+	}, true
 }
 
 type termsKey struct{}

@@ -24,6 +24,14 @@ func (p *Pool) ProspectFor(ctx context.Context, client fair.Client) route.Prospe
 	return p.rules.Prospect(client, rank, forStart(ctx))
 }
 
+// QuoteFor is the wait that the next request of the same rank would find.
+func (p *Pool) QuoteFor(ctx context.Context) time.Duration {
+	_, rank := calls.TermsOf(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.rules.QuoteFor(rank)
+}
+
 // SetStartable takes route.Table.Startable.
 func (p *Pool) SetStartable(instances int) {
 	p.mu.Lock()

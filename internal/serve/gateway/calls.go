@@ -62,6 +62,7 @@ func (f *Function) handleCall(x *Exchange, uri, host string, id abi.Field) {
 	if caller != nil && made.ForRequest {
 		caller.countCall(x.from.Callee)
 	}
+	made.Hurry(x.from.Callee, f.spec.Load().Deadline)
 	x.call = &made
 	defer func() {
 		x.call = nil
@@ -115,7 +116,13 @@ func (x *Exchange) callContext(ctx context.Context, priority int) (_ context.Con
 // judgeCall replaces the outcome of a call that the node has hung up on. Its callee believes that nobody
 // reads the answer, and may have returned with the work half done.
 func (x *Exchange) judgeCall(answer dispatch.Answer, trouble *problem) *problem {
-	if x.call == nil || x.call.Wanted.Err() == nil {
+	if x.call == nil {
+		return trouble
+	}
+	if x.call.Wanted.Err() == nil {
+		if trouble == nil {
+			x.call.Answered()
+		}
 		return trouble
 	}
 	if answer.Body != nil {

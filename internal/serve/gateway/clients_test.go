@@ -32,6 +32,7 @@ const hopTime, perfectDeadline = 10 * time.Millisecond, 250 * time.Millisecond
 func (perfectFleet) Usable(string) bool       { return true }
 func (perfectFleet) Connect(string)           {}
 func (perfectFleet) Backlog(string) int       { return 0 }
+func (perfectFleet) Lag(string) time.Duration { return 0 }
 func (perfectFleet) Owes(string, uint64) bool { return false }
 
 func (p perfectFleet) Exchange(ctx context.Context, node string, _ time.Duration, _ mesh.Body, parts ...[]byte) ([]byte, mesh.Body, error) {

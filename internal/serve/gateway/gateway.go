@@ -25,6 +25,7 @@ type Peers interface {
 	Usable(node string) bool
 	Connect(node string)
 	Backlog(node string) (bytes int)
+	Lag(node string) time.Duration
 	Owes(node string, client uint64) bool
 	Exchange(ctx context.Context, node string, timeout time.Duration, body mesh.Body, parts ...[]byte) ([]byte, mesh.Body, error)
 }

@@ -55,11 +55,14 @@ func (g *Gateway) answerPeer(ctx context.Context, payload []byte, call *peerCall
 			g.streams.leave(call.stream)
 		}
 	}()
+	if terms, isCall := calls.ReadTerms(call.request); isCall {
+		ctx = calls.WithTerms(ctx, terms, f.spec.Load().Priority)
+	}
 	buffer := peerBuffers.Get().(*[newBuffer]byte)
 	defer peerBuffers.Put(buffer)
 	reply := handBack{repeatable: call.repeatable}
 	reply.answer, reply.problem = f.servePeer(ctx, buffer[:0], call)
-	reply.wait, _ = f.pool.Outlook()
+	reply.wait = f.pool.QuoteFor(ctx)
 	if reply.answer.Body != nil {
 		rest = peerStream{call.stream.down.watch(reply.answer.Body), g.streams, call.stream}
 	}
@@ -67,7 +70,10 @@ func (g *Gateway) answerPeer(ctx context.Context, payload []byte, call *peerCall
 }
 
 func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (dispatch.Answer, *problem) {
-	g := f.gateway
+	g, lag := f.gateway, mesh.LagOf(ctx)
+	if route.Expired(call.budget, lag) {
+		return dispatch.Answer{}, overloaded
+	}
 	request := exchange.Request{Head: call.request, Length: call.length, Upgrade: call.upgrade}
 	if g.streams.crowded() && call.expectsStream() && !g.streams.invites(clientOf(call.request)) {
 		return dispatch.Answer{}, overShare
@@ -89,10 +95,7 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 		return dispatch.Answer{}, overShare // unlike overloaded, this leaves the link open to other clients
 	}
 	span := g.tracePeer(call.handOver)
-	if terms, isCall := calls.ReadTerms(call.request); isCall {
-		ctx = calls.WithTerms(ctx, terms, f.spec.Load().Priority)
-	}
-	answer, trouble := f.place(ctx, dst, request, call.origin, time.Now().Add(call.budget), call.repeatable)
+	answer, trouble := f.place(ctx, dst, request, call.origin, time.Now().Add(call.budget-lag), call.repeatable)
 	if call.wholeOnly && trouble == nil {
 		var err error
 		if answer, err = f.makeWhole(ctx, answer); err != nil {

@@ -23,8 +23,11 @@ func (f *Function) place(
 ) (dispatch.Answer, *problem) {
 	worst, client := overloaded, clientOf(request.Head)
 	var failed dispatch.Answer
-	terms, _ := calls.TermsOf(ctx)
-	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Call: terms.Depth > 0}
+	terms, rank := calls.TermsOf(ctx)
+	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Rank: rank, Sooner: terms.Sooner}
+	if len(f.spec.Load().Calls) > 0 {
+		ctx = calls.WithDue(ctx, due.Add(-terms.Sooner))
+	}
 	var body *onceBody
 	if request.Body != nil {
 		body = &onceBody{Body: request.Body}
@@ -43,7 +46,7 @@ func (f *Function) place(
 			return failed, worst
 		default:
 			var err error
-			answer, err = f.runHere(ctx, client, dst, request, due, &attempts)
+			answer, err = f.runHere(ctx, client, dst, request, time.Now().Add(choice.StartBy), &attempts)
 			if errors.Is(err, dispatch.ErrBusy) {
 				return failed, worst
 			}
@@ -89,11 +92,10 @@ func (b *onceBody) Close() {
 }
 
 func (f *Function) runHere(
-	ctx context.Context, client fair.Client, dst []byte, request exchange.Request, due time.Time, attempts *route.Attempts,
+	ctx context.Context, client fair.Client, dst []byte, request exchange.Request, startBy time.Time, attempts *route.Attempts,
 ) (dispatch.Answer, error) {
 	attempts.Stays()
-	_, service := f.pool.Outlook()
-	answer, err := f.pool.Exchange(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)), attempts.Repeatable)
+	answer, err := f.pool.Exchange(ctx, client, dst, request, startBy, attempts.Repeatable)
 	if errors.Is(err, dispatch.ErrRecheck) || errors.Is(err, runtime.ErrNotStarted) {
 		attempts.SentBack(errors.Is(err, dispatch.ErrRecheck) && f.seesFreeLanes())
 	}
@@ -139,7 +141,7 @@ func (f *Function) choose(
 ) (_ route.Choice, admitted bool) {
 	here := f.pool.ProspectFor(ctx, client)
 	if here.Immediate() {
-		return route.Choice{Verdict: route.Queue}, true
+		return route.AtOnce(here, time.Until(due)), true
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -167,6 +169,7 @@ func (f *Function) forward(
 	f.spilled.Add(1)
 	timeout := time.Until(due) + spec.Timeout + route.ReplyMargin
 	payload, rest, err := f.gateway.peers.Exchange(ctx, to.Node, timeout, request.Body, call.appendHeader(nil), request.Head)
+	lag := f.gateway.peers.Lag(to.Node)
 	reply := handBack{wait: pool.Never, problem: nodeLost}
 	if errors.Is(err, mesh.ErrNotSent) {
 		reply.problem = overloaded
@@ -183,7 +186,7 @@ func (f *Function) forward(
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	heard := route.Reply{Node: to.Node, Wait: reply.wait, Overloaded: reply.problem == overloaded}
+	heard := route.Reply{Node: to.Node, Wait: reply.wait, Lag: lag, Overloaded: reply.problem == overloaded}
 	f.router.Returned(f.gateway.now(), attempts, heard, time.Until(due), spec.Deadline)
 	return reply
 }
