@@ -41,6 +41,7 @@ each node that is still behind after --wait, or does not answer.`,
 	name := cmd.Flags().String("name", "", "deploy under this name instead of the manifest's")
 	image := cmd.Flags().String("image", "", "run this container image, instead of the manifest's")
 	quota := cmd.Flags().Int("quota", 0, "most instances in the fleet, instead of the manifest's")
+	concurrency := cmd.Flags().String("concurrency", "", "the `NUMBER` of requests that an instance takes at once, or auto, instead of the manifest's")
 	clone := cmd.Flags().Bool("clone", false, "with --image and no FOLDER: as clone: true in a manifest, or with =false as clone: false")
 	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable for the function, as `NAME=VALUE` (repeatable)")
 	share := trafficFlag(cmd)
@@ -64,6 +65,12 @@ each node that is still behind after --wait, or does not answer.`,
 		}
 		if cmd.Flags().Changed("quota") {
 			fn.Quota = *quota
+		}
+		if cmd.Flags().Changed("concurrency") {
+			var ok bool
+			if fn.Concurrency, ok = manifest.ParseConcurrency(*concurrency); !ok {
+				return usagef("--concurrency takes a whole number or auto, not %q", *concurrency)
+			}
 		}
 		if err := setEnv(&fn, *env); err != nil {
 			return err
@@ -148,9 +155,9 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	if fn.Cloned() {
 		size = megabytes(published.MemoryBytes) + " of memory, " + size
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s, stored on %s.\n%s\n",
+	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s, stored on %s.\n%s\n%s\n",
 		published.Name, shortID(published.Snapshot), took.Seconds(), size, strings.Join(published.StoredOn, " and "),
-		describeStart(specOf(published)))
+		describeStart(specOf(published)), describeLanes(fn, specOf(published)))
 	printShare(cmd, published, false)
 	return nil
 }

@@ -40,6 +40,21 @@ func describeStart(fn manifest.Function) string {
 		"ready in milliseconds and sharing its memory; docs/cloning.md says what that asks of the program.", cost, manifest.FileName)
 }
 
+// describeLanes says how many requests an instance of a new revision takes, and why if the manifest did not choose.
+func describeLanes(asked, published manifest.Function) string {
+	takes := fmt.Sprintf("Each takes %d requests at once", published.Lanes())
+	if published.Lanes() == 1 {
+		takes = "Each takes one request at a time"
+	}
+	switch {
+	case asked.Concurrency > 0:
+		return takes + "."
+	case published.Concurrency > 0 && published.Lanes() < manifest.MostAutoLanes:
+		return takes + ", since the server took no more. With more workers or threads, it would need fewer instances."
+	}
+	return takes + ". If requests mostly wait, a higher `concurrency` needs fewer instances."
+}
+
 func isPastMaxAge(r *apiv1.Revision, now time.Time) bool {
 	maxAge := r.MaxAge.AsDuration()
 	return maxAge != manifest.Never && now.Sub(cmp.Or(r.Started, r.Published).AsTime()).Round(time.Second) >= maxAge

@@ -138,10 +138,10 @@ func printFunctions(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	table := newTable(w)
 	defer table.Flush()
-	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tQUOTA\tMIN\tPRIORITY\tIN MEMORY\tCACHED\tSTORED ON")
+	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tCONCURRENCY\tQUOTA\tMIN\tPRIORITY\tIN MEMORY\tCACHED\tSTORED ON")
 	for _, fn := range status.Functions {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t", fn.Name, shortID(fn.Snapshot), megabytes(memoryOf(fn)), instances[fn.Name])
 		spec := specOf(fn)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t", fn.Name, shortID(fn.Snapshot), megabytes(memoryOf(fn)), instances[fn.Name], spec.Lanes())
 		for _, key := range manifest.SettableKeys {
 			fmt.Fprint(table, describeSetting(spec, fn.Declared, key), "\t")
 		}

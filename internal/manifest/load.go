@@ -156,7 +156,7 @@ func settingsOf(f *Function) settings {
 		"ready":           &f.Ready,
 		"after_clone":     &f.AfterClone,
 		"share_memory":    opposite{&f.CopyMemory},
-		"concurrency":     &f.Concurrency,
+		"concurrency":     laneCount{&f.Concurrency},
 		"warmup_requests": &f.WarmupRequests,
 		"sample":          requestSettings(&f.Sample),
 		"samples":         &f.Samples,
@@ -235,6 +235,10 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 		return lines.decodeClone(key, node, target)
 	case age:
 		return target.decode(key, node)
+	case laneCount:
+		var ok bool
+		*target.value, ok = ParseConcurrency(node.Value)
+		return expect(ok, "a whole number from 1, or auto")
 	case size:
 		var units int
 		err := lines.decode(key, node, &units)

@@ -239,7 +239,7 @@ func (f Function) Validate() error {
 	require(namePattern.MatchString(f.Name), "name", "%q will not do; use up to 63 lower-case letters, digits and hyphens, starting with a letter", f.Name)
 	require(f.Runtime == RuntimeWasm || f.Runtime == RuntimeProcess, "runtime", "%q is unknown; use %q or %q", f.Runtime, RuntimeWasm, RuntimeProcess)
 	f.validateServer(require)
-	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
+	f.validateConcurrency(require)
 	require(f.Quota >= 1 && f.Quota <= 1_000_000, "quota", "must be from 1 to 1000000")
 	require(f.Min >= 0 && f.Min <= f.Quota, "min", "must be from 0 to the quota, %d", f.Quota)
 	require(f.Priority >= -maxPriority && f.Priority <= maxPriority, "priority", "must be from %d to %d", -maxPriority, maxPriority)

@@ -70,14 +70,11 @@ type Server struct {
 	// server that frees memory as it forks. See journal/measurements/workarounds.md and journal/decisions/fast-clones.md.
 	CopyMemory bool `json:"copy_memory,omitempty"`
 
-	Concurrency    int `json:"concurrency,omitempty"`     // requests that an instance takes at once; 0 means 1
+	Concurrency    int `json:"concurrency,omitempty"`     // requests that an instance takes at once; see Lanes
 	WarmupRequests int `json:"warmup_requests,omitempty"` // samples that the parent answers; 0 means until it has compiled its code
 
 	Samples []Request `json:"samples,omitempty"` // for the warm-up, beside Function.Sample
 }
-
-// Lanes is the number of requests that an instance takes at once.
-func (s Server) Lanes() int { return max(s.Concurrency, 1) }
 
 // ReadyPath is where a server is asked whether it is up.
 func (s Server) ReadyPath() string { return cmp.Or(s.Ready, "/") }

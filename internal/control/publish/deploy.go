@@ -30,13 +30,17 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact r
 	if err := errors.Join(view.CheckFormats(), view.CheckSecrets(fn), view.CheckHosts(fn), view.CheckDomain(fn, p.config.Domain)); err != nil {
 		return catalog.Function{}, err
 	}
-	if err := view.Functions[fn.Name].CheckCloning(fn); err != nil {
+	old := view.Functions[fn.Name]
+	if err := errors.Join(old.CheckCloning(fn), old.CheckConcurrency(fn)); err != nil {
 		return catalog.Function{}, err
+	}
+	if fn.Concurrency = cmp.Or(fn.Concurrency, fn.DefaultConcurrency()); fn.Concurrency == manifest.AutoConcurrency {
+		fn.Concurrency = manifest.MostAutoLanes
 	}
 	if len(view.Members) < 2 {
 		return catalog.Function{}, ErrOneNode
 	}
-	merged, err := view.Functions[fn.Name].Merged(fn)
+	merged, err := old.Merged(fn)
 	if err != nil {
 		return catalog.Function{}, err
 	}

@@ -88,6 +88,7 @@ func (f Function) Lanes() int {
 	if f.Runtime.IsServer() {
 		shipped.Runtime = manifest.RuntimeProcess
 	}
+	shipped.Concurrency = shipped.DefaultConcurrency() // the checkouts overlap as many as that may give
 	return shipped.Lanes()
 }
 
