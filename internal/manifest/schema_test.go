@@ -93,6 +93,8 @@ func valuesFor(p property, target any) []any {
 	switch target.(type) {
 	case *string, upperCase: // the parser also takes a number for text, and the schema need not
 		return []any{"wasm", "POST", "/a", "a-b", "a_b", "[a]", "{a: b}"}
+	case laneCount:
+		return append(valuesFor(p, new(int)), "auto")
 	case *bool, opposite:
 		return []any{true, false, 7, "[a]"}
 	}

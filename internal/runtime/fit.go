@@ -9,6 +9,8 @@ type Fit struct {
 	// CopyBytes is the memory of its own that a new clone needs, beside its function's
 	// dirty budget. It is 0 if that budget covers everything.
 	CopyBytes int64
+	// Lanes is what the deploy found for manifest.AutoConcurrency, or else the manifest's. It is 0 if that was not recorded.
+	Lanes int
 	// Concurrency is how many times more a clone gets done with all its lanes busy
 	// than with one. It is 0 if that is not known.
 	Concurrency float64

@@ -55,7 +55,7 @@ func newShop(t *testing.T, runtime string, nodeArgs ...string) *shop {
 	if runtime == manifest.RuntimeProcess {
 		processtest.Need(t, "shop-node")
 		s.must(os.CopyFS(s.dir, os.DirFS("testdata/server")))
-		s.preamble = "runtime: process\ncommand: [node, server.js]\nport: 8080\nready: /\nwarmup_requests: 20\n"
+		s.preamble = "runtime: process\ncommand: [node, server.js]\nport: 8080\nready: /\nconcurrency: 1\nwarmup_requests: 20\n"
 	} else {
 		built, err := module()
 		s.must(err)

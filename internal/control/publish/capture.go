@@ -67,6 +67,9 @@ func (p *Publisher) start(ctx context.Context, fn *manifest.Function, rollout ca
 	select {
 	case fit := <-p.config.Runtime.Fit(c.snapshot):
 		fn.Start.Took, fn.Start.Bytes = fit.Replica.Time, fit.Replica.Bytes
+		if fn.Concurrency == manifest.AutoConcurrency { // so renewals keep the number, and older nodes heed it
+			fn.Concurrency = max(fit.Lanes, 1)
+		}
 		return c, nil
 	case <-ctx.Done():
 		return captured{}, ctx.Err()

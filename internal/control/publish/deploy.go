@@ -34,9 +34,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact r
 	if err := errors.Join(old.CheckCloning(fn), old.CheckConcurrency(fn)); err != nil {
 		return catalog.Function{}, err
 	}
-	if fn.Concurrency = cmp.Or(fn.Concurrency, fn.DefaultConcurrency()); fn.Concurrency == manifest.AutoConcurrency {
-		fn.Concurrency = manifest.MostAutoLanes
-	}
+	fn.Concurrency = cmp.Or(fn.Concurrency, fn.DefaultConcurrency())
 	if len(view.Members) < 2 {
 		return catalog.Function{}, ErrOneNode
 	}

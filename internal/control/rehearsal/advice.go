@@ -18,8 +18,36 @@ const headroom = 1.25
 const hostAdvice = "Look at how those fared, and at the function's own pools of workers and connections. " +
 	"More instances will not help a slow host."
 
+// mostAdvisedLanes bounds the concurrency that is advised, since pools of threads and connections seldom hold more.
+const mostAdvisedLanes = 64
+
 // word says what shows a cause, and what to change.
 func (d *diagnosis) word(v verdict, s State) (evidence, advice string) {
+	evidence, advice = d.wordShortage(v, s)
+	has, useful := s.Places/max(s.Ready, 1), d.usefulLanes(v.function)
+	// On full cores, more lanes save only the turns that a crowd of instances takes on them.
+	lacksInstances := v.cause == Quota || v.cause == Room || v.cause == Cores && float64(s.Ready) > s.Cores
+	if !lacksInstances || has == 0 || useful < 2*has {
+		return evidence, advice
+	}
+	return fmt.Sprintf("%s Its `concurrency` is %d, and a request computes for only %s of its %s.",
+			evidence, has, span(d.computeTime(v.function)), span(d.best[v.function])),
+		fmt.Sprintf("If the program can overlap so many requests, deploy it with `concurrency: %d`. If not, or if it still falls short: %s", useful, advice)
+}
+
+// usefulLanes is how many requests at once would keep an instance's core busy.
+func (d *diagnosis) usefulLanes(function string) int {
+	if d.computeTime(function) <= 0 {
+		return 0
+	}
+	return min(int(math.Round(float64(d.best[function])/float64(d.computeTime(function)))), mostAdvisedLanes)
+}
+
+func (d *diagnosis) computeTime(function string) time.Duration {
+	return time.Duration(d.cost[function] * float64(time.Second))
+}
+
+func (d *diagnosis) wordShortage(v verdict, s State) (evidence, advice string) {
 	name, needed := v.function, d.instancesNeeded(v.function)
 	load := fmt.Sprintf("%s answered %.0f of %.0f requests a second with %s", name, s.Answered, s.Offered, instances(s.Ready))
 	ahead := fmt.Sprintf("Have about %s ready before the sale, with `forktree schedule` or `forktree set %s --min %d`.",

@@ -62,6 +62,26 @@ func TestEachShortageIsNamed(t *testing.T) {
 	}
 }
 
+func TestConcurrencyIsNamedOnlyWhereItIsTheLimit(t *testing.T) {
+	for name, c := range map[string]struct {
+		plant func(shop *State)
+		named bool
+	}{
+		"a quota of instances that wait":    {func(s *State) { s.Quota, s.Places = 2, 2 }, true},
+		"no room for them":                  {func(s *State) { s.Room, s.Places = false, 2 }, true},
+		"a crowd of them on full cores":     {func(s *State) { s.Ready, s.Places, s.IdleCores = 9, 9, 0 }, true},
+		"a few of them on full cores":       {func(s *State) { s.Places, s.IdleCores = 2, 0 }, false},
+		"a quota of instances that compute": {func(s *State) { s.Quota, s.Places, s.UsedCores = 2, 2, 2.5 }, false},
+		"a quota of instances with plenty":  {func(s *State) { s.Quota, s.Places = 2, 64 }, false},
+		"slow starts":                       {func(s *State) { s.Starting, s.Places = 8, 2 }, false},
+	} {
+		found := Diagnose(overloaded(score.Refused, func(_ int, shop, _ *State) { c.plant(shop) }))
+		if strings.Contains(found[0].Advice, "`concurrency: ") != c.named {
+			t.Errorf("%s: found %+v", name, found)
+		}
+	}
+}
+
 func TestErrorsAndSlowHandlersAreNoShortage(t *testing.T) {
 	atQuota := func(_ int, shop, _ *State) { shop.Quota = 2 }
 	if found := Diagnose(overloaded(score.Wrong, atQuota)); found[0].Cause != Errors {

@@ -64,6 +64,7 @@ type State struct {
 	Calls, Hosts    []string
 	Quota, Rights   int // rights are those of the nodes that answered
 	Ready, Starting int
+	Places          int // for requests, in the ready instances
 	Queued          int
 	Replicas        bool
 	Arriving        int  // nodes that wait for the image
@@ -150,6 +151,7 @@ func (s State) with(node Reading, f FunctionReading) State {
 	s.Quota, s.Rights = max(s.Quota, f.Quota), s.Rights+f.Rights
 	s.RunTime += (f.RunTime - s.RunTime) * time.Duration(f.Ready) / time.Duration(max(s.Ready+f.Ready, 1))
 	s.Ready, s.Starting, s.Queued = s.Ready+f.Ready, s.Starting+f.Starting, s.Queued+f.Queued
+	s.Places += f.Places
 	s.Replicas, s.Room = s.Replicas || f.Replicas, s.Room || hasRoom(node, f)
 	s.StartTime, s.UsedCores = max(s.StartTime, f.StartTime), s.UsedCores+f.UsedCores
 	if f.Arriving {

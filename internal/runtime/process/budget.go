@@ -34,7 +34,8 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 	if w.fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
 		p.CopyBytes = max(p.CopyBytes, used.Anonymous)
 	}
-	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, parent.concurrency
+	p.CopyBytes, p.FilesWeighed = p.CopyBytes+used.Files, true
+	p.Lanes, p.Concurrency = parent.lanes, parent.concurrency
 	p.Reconnects, p.Echoes = parent.reopened, clone.kept.serverEchoes() && w.fn.Env[reseed.Switch] != "off"
 	w.state, err = json.Marshal(p)
 	return err
@@ -43,7 +44,7 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 // loadClone sends a trial clone samples. If its parent was rehearsed, it reports how much the clone still had to compile.
 func (w *warmup) loadClone(clone *instance, parent workload) error {
 	load := workload{rehearses: parent.rehearses}
-	_, err := load.send(clone, w.fn.Lanes(), min(weighedRequests, parent.answered-1), weighingLimit)
+	_, err := load.send(clone, parent.lanes, min(weighedRequests, parent.answered-1), weighingLimit)
 	if err == nil && parent.rehearses {
 		w.progress.Step(fmt.Sprintf("the warm-up's %d requests left %d KB of compiled code; a trial clone's first %d added %d KB",
 			parent.answered, parent.compiled>>10, load.answered, max(clone.cell.CompiledBytes()-parent.compiled, 0)>>10))

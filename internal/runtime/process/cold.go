@@ -115,9 +115,10 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), progress.Warn)
 	}
 	if err == nil {
-		load := workload{calls: len(fn.ReachableHosts()) > 0}
+		load := workload{calls: len(fn.ReachableHosts()) > 0, lanes: in.findLanes()}
 		err = load.measureConcurrency(in)
-		p.Concurrency, p.Echoes = load.concurrency, t.echoes && in.kept.serverEchoes()
+		p.Lanes, p.Concurrency = load.lanes, load.concurrency
+		p.Echoes = t.echoes && in.kept.serverEchoes()
 		p.RunsNode = t.heaps && in.runsNode()
 	}
 	if err == nil || errors.Is(err, errManyZombies) { // which only cuts that measure short

@@ -64,6 +64,7 @@ type platform struct {
 
 	// See runtime.Fit.
 	CopyBytes   int64
+	Lanes       int     `json:",omitempty"`
 	Concurrency float64 `json:",omitempty"`
 
 	FilesWeighed bool `json:",omitempty"` // CopyBytes has a clone's files
@@ -155,9 +156,9 @@ func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
 		return runtime.Fit{Err: err}
 	}
 	if p.coldOnly() {
-		return runtime.Fit{Err: p.canStart(), ColdOnly: true, Replica: p.Replica, Concurrency: p.Concurrency, CostlyForks: true}
+		return runtime.Fit{Err: p.canStart(), ColdOnly: true, Replica: p.Replica, Lanes: p.Lanes, Concurrency: p.Concurrency, CostlyForks: true}
 	}
-	return runtime.Fit{Err: r.canClone(p), Replica: p.Replica, CopyBytes: p.CopyBytes, Concurrency: p.Concurrency, CostlyForks: true}
+	return runtime.Fit{Err: r.canClone(p), Replica: p.Replica, CopyBytes: p.CopyBytes, Lanes: p.Lanes, Concurrency: p.Concurrency, CostlyForks: true}
 }
 
 func needRoot() error {
