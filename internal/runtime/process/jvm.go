@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime/process/hotspot"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -39,31 +38,6 @@ func adviseOnHeap(lastWords string, fn manifest.Function) string {
 		return ""
 	}
 	return fmt.Sprintf("; raise memory_limit_mb, which is %d: without -Xmx, Java's heap gets 70%% of that", fn.MemoryLimitBytes>>20)
-}
-
-// hurryJVMs has the parent's JVMs compile after fewer requests, until restore. It returns how many requests each then counts for.
-// A JVM whose flags cannot be found keeps its own pace.
-func (w *warmup) hurryJVMs(parent *instance) (haste int, restore func()) {
-	haste = 1
-	var undo []func()
-	for _, pid := range parent.cell.PIDs() {
-		vm, err := hotspot.Open(parent.cell.Path(fmt.Sprint("/proc/", pid)))
-		if err != nil {
-			if !errors.Is(err, hotspot.ErrNoJVM) {
-				w.runtime.log.Debug("a process is warmed up at its own pace", "function", w.fn.Name, "err", err)
-			}
-			continue
-		}
-		if restore, err := vm.Hurry(); err == nil {
-			haste, undo = hotspot.Haste, append(undo, func() { _ = restore() }) // it fails only once the JVM has ended
-		}
-		undo = append(undo, func() { vm.Close() })
-	}
-	return haste, func() {
-		for _, step := range undo {
-			step()
-		}
-	}
 }
 
 // dropGarbage keeps a JVM's garbage out of the snapshot, of which it would be as much as
