@@ -115,8 +115,11 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), progress.Warn)
 	}
 	if err == nil {
-		load := workload{calls: len(fn.ReachableHosts()) > 0, lanes: in.findLanes()}
-		err = load.measureConcurrency(in)
+		load := workload{calls: len(fn.ReachableHosts()) > 0}
+		reads.From(ctx).Aside(func() {
+			load.lanes = in.findLanes()
+			err = load.measureConcurrency(in)
+		})
 		p.Lanes, p.Concurrency = load.lanes, load.concurrency
 		p.Echoes = t.echoes && in.kept.serverEchoes()
 		p.RunsNode = t.heaps && in.runsNode()

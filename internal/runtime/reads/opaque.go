@@ -63,7 +63,9 @@ func (o *opaque) count(bytes int) {
 	o.answer += int64(bytes)
 	o.of.record.edit(o.of.to, func(h *host) {
 		h.Answered, h.LongestBytes, h.unread = true, max(h.LongestBytes, o.answer), h.unread || !o.redis
-		h.Bytes += int64(bytes)
+		if !o.of.record.aside.Load() {
+			h.Bytes += int64(bytes)
+		}
 	})
 }
 

@@ -25,6 +25,7 @@ type Record struct {
 	withheld bool   // see TryWithout
 	over     func() // if not nil, it is called once the start is over
 	sample   atomic.Uint32
+	aside    atomic.Bool // see Aside
 
 	mu     sync.Mutex // guards the rest
 	hosts  map[string]*host
@@ -63,6 +64,15 @@ func (r *Record) Begin() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hosts, r.open, r.sealed = map[string]*host{}, map[*Conversation]struct{}{}, false
+}
+
+// Aside does work that only a deploy's start does. The bytes that it reads are not added up, or every later start would seem to have read less.
+func (r *Record) Aside(work func()) {
+	if r != nil {
+		r.aside.Store(true)
+		defer r.aside.Store(false)
+	}
+	work()
 }
 
 // Seal says that the start is over. A call that is still open has had no answer, and later ones do not count.
