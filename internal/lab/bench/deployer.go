@@ -243,6 +243,15 @@ func (d *Deployer) send(ctx context.Context, r scenario.Release, held func()) (P
 	return Published{r.Function, r.Version, got.GetSnapshot(), got.GetStoredOn(), got.GetWireBytes(), got.GetChunks(), time.Now()}, err
 }
 
+// AnswerWithin is the longest that the third promise allows any of the functions.
+func (d *Deployer) AnswerWithin() (longest time.Duration) {
+	for _, f := range d.Scenario.Functions {
+		fn := configure(d.Examples[f.Runtime].Manifest, d.Scenario, f, scenario.Release{})
+		longest = max(longest, fn.Deadline+fn.Timeout+time.Second)
+	}
+	return longest
+}
+
 func (d *Deployer) manifest(f scenario.Function, r scenario.Release) manifest.Function {
 	fn := configure(d.Examples[f.Runtime].Manifest, d.Scenario, f, r)
 	if r.Warmed {

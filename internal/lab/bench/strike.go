@@ -76,12 +76,20 @@ func (r *run) hit(e scenario.Event, v fault.Victim, statuses map[string]*apiv1.N
 		return r.slowLink(e, v)
 	}
 	var menders []mender
+	var missed error
 	for i, name := range v.Nodes {
 		mend, err := r.hitNode(e, r.cluster.Node(name), rand.New(rand.NewPCG(seed, uint64(i))))
 		if err != nil {
-			return nil, err
+			missed = errors.Join(missed, fmt.Errorf("%s: %w", name, err))
+			continue
 		}
 		menders = append(menders, mend)
+	}
+	if len(menders) == 0 {
+		return nil, missed
+	}
+	if missed != nil { // the others have been hit, and must be mended
+		r.note("%s of %s at %v missed %v", e.Do, v.Name, e.At, missed)
 	}
 	return func(ctx context.Context) (err error) {
 		for _, mend := range menders {
@@ -109,7 +117,7 @@ func (r *run) hitNode(e scenario.Event, n *local.Node, random *rand.Rand) (mende
 			return r.revive(n, false)
 		}, nil
 	case scenario.Stop:
-		return r.stop(n)
+		return r.stop(e, n)
 	case scenario.StaleHeat:
 		return raise(&r.switches[n.Name].StaleHeat), nil
 	case scenario.FillSlots:
@@ -162,14 +170,15 @@ func (r *run) kill(e scenario.Event, n *local.Node, random *rand.Rand) (mender, 
 	}, nil
 }
 
-// stop has a node drain and exit. The judge is not told, since that excuses nothing.
-func (r *run) stop(n *local.Node) (mender, error) {
+// stop has a node drain and exit. That excuses no lost answer.
+func (r *run) stop(e scenario.Event, n *local.Node) (mender, error) {
 	r.cpu.Read([]int{n.PID()})
 	if err := syscall.Kill(n.PID(), syscall.SIGTERM); err != nil {
 		return nil, err
 	}
 	r.mark(&r.faults.down, n.Name)
 	r.mark(&r.faults.lingering, n.Name)
+	over := r.judge.struck(e, n.Name)
 	return func(ctx context.Context) error {
 		for n.Running() && poll.Sleep(ctx, 10*time.Millisecond) {
 		}
@@ -177,6 +186,7 @@ func (r *run) stop(n *local.Node) (mender, error) {
 			return ctx.Err()
 		}
 		r.watcher.died(n.Name)
+		defer over()
 		return r.revive(n, true)
 	}, nil
 }

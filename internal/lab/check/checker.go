@@ -21,6 +21,9 @@ type Config struct {
 	Nodes     []Node // all of the fleet's
 	Functions []Function
 	LinkSlots int
+	// AnswerWithin is the time that the third promise allows. A client that gave up sooner has not seen it
+	// broken, nor kept. With 0, any silence breaks it.
+	AnswerWithin time.Duration `json:",omitempty"`
 }
 
 // Node is one node of the fleet. Dir and PID are left out for a node on

@@ -64,6 +64,7 @@ const (
 	Pause     FaultKind = "pause"
 	Partition FaultKind = "partition"
 	SlowLink  FaultKind = "slow_link"
+	Stop      FaultKind = "stop" // only that the node is no place for a copy
 )
 
 // Fault is something that the harness did to whole nodes. Killing or pausing

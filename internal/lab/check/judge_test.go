@@ -144,6 +144,7 @@ func TestPublishedTwice(t *testing.T) {
 		{"copy lost to a fault", "", func(r *run) { r.Copies[1].Until = at(1.9); r.fault(Kill, "b0", 1.8, 3).DiskDamaged = true }},
 		{"a kill explains no lost copy", "until", func(r *run) { r.Copies[1].Until = at(1.9); r.fault(Kill, "b0", 1.8, 3) }},
 		{"one site", "one site", func(r *run) { r.Copies[1].Node = "a1" }},
+		{"the other site stopped", "", func(r *run) { r.Copies[1].Node = "a1"; r.fault(Stop, "b0", 0, 3) }},
 		{"one site up", "", func(r *run) { r.Copies[1].Node = "a1"; r.fault(Partition, "b0", 0, 3) }},
 		{"not repaired", "when the run ended", func(r *run) { r.Copies[3].Until = at(61); r.fault(Kill, "b0", 60, 62).DiskDamaged = true }},
 		{"repaired", "", func(r *run) {
@@ -191,6 +192,7 @@ func TestOneResponse(t *testing.T) {
 		{"another node killed", "broken", func(r *run) { r.unanswered(Broken); r.fault(Kill, "a0", 50, 53) }},
 		{"killed earlier", "broken", func(r *run) { r.unanswered(Broken); r.fault(Kill, "a1", 45, 49) }},
 		{"killed later", "broken", func(r *run) { r.unanswered(Broken); r.fault(Kill, "a1", 52, 53) }},
+		{"only stopped", "silence", func(r *run) { r.unanswered(Silent); r.fault(Stop, "a1", 49, 53) }},
 		{"only cut off", "silence", func(r *run) { r.unanswered(Silent); r.fault(Partition, "a1", 49, 53) }},
 		{"garbled", "not HTTP", func(r *run) { r.unanswered(Garbled); r.fault(Pause, "a1", 49, 53) }},
 		{"no request id", "without a Forktree-Request-Id", func(r *run) { r.attempts[1].RequestID = "" }},

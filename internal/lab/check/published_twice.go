@@ -97,7 +97,7 @@ func (h *History) secondSiteMissed(c claim, holders []string) bool {
 		}
 	}
 	healthy := func(n Node) bool {
-		return !h.struck(n.Name, from.Add(-recovery), c.at, Kill, Pause, Partition, SlowLink)
+		return !h.struck(n.Name, from.Add(-recovery), c.at, Kill, Pause, Partition, SlowLink, Stop)
 	}
 	var holding []Node
 	for _, n := range h.Config.Nodes {

@@ -41,6 +41,9 @@ func (m *machine) conductSetUp(ctx context.Context) (err error) {
 	if m.deployer.Examples, err = bench.BuildExamples(ctx, m.Scenario, m.Example, m.office.BuildTags()...); err != nil {
 		return err
 	}
+	if m.summary.AnswerWithin = m.deployer.AnswerWithin(); m.Settle < m.summary.AnswerWithin {
+		m.Log.Warn("--settle is shorter than an answer may take, so one unanswered request will make the run invalid", "needed", m.summary.AnswerWithin)
+	}
 	began := time.Now()
 	publishers, err := m.deployer.SetUp(ctx)
 	if err != nil {

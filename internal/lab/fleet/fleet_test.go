@@ -56,6 +56,13 @@ func TestMergeJudgesTheWholeFleet(t *testing.T) {
 		all[0].History.Unanswered = []check.Unanswered{{Node: "s1-n0", Outcome: check.Broken, Requests: 1, Sent: at, Ended: at}}
 		return all
 	}
+	silentFor := func(waited time.Duration) func([]Summary) []Summary {
+		return func(all []Summary) []Summary {
+			all[0].AnswerWithin = 12 * time.Second
+			all[1].History.Unanswered = []check.Unanswered{{Node: "s1-n0", Outcome: check.Silent, Requests: 3, Sent: all[0].Start, Ended: all[0].Start.Add(waited)}}
+			return all
+		}
+	}
 	for _, c := range []struct {
 		name   string
 		change func([]Summary) []Summary
@@ -77,6 +84,8 @@ func TestMergeJudgesTheWholeFleet(t *testing.T) {
 			all[2].LateS = 11
 			return all
 		}},
+		{name: "silence for as long as the promise allows", change: silentFor(12 * time.Second), want: "no kill or pause"},
+		{name: "silence until an early end", change: silentFor(5 * time.Second), want: "3 requests were still open"},
 		{name: "a broken connection", change: broken, want: "no kill or pause"},
 		{name: "the operator killed that node", change: broken, fault: "kill,s0-n1+s1-n0,0.5,2"},
 		{name: "the operator killed it later", change: broken, fault: "kill,s1-n0,1.5", want: "no kill or pause"},

@@ -266,7 +266,7 @@ func (m *merger) events(faults []OperatorFault) {
 
 func (m *merger) judge(faults []OperatorFault) check.Verdict {
 	start := m.conductor.Start
-	operator := check.History{Config: check.Config{LinkSlots: m.scenario.Fleet.LinkSlots}, Ended: m.conductor.History.Ended}
+	operator := check.History{Config: check.Config{LinkSlots: m.scenario.Fleet.LinkSlots, AnswerWithin: m.conductor.AnswerWithin}, Ended: m.conductor.History.Ended}
 	for _, n := range m.scenario.Fleet.Nodes() {
 		operator.Config.Nodes = append(operator.Config.Nodes, check.Node{Name: n.Name, Site: n.Site})
 	}

@@ -46,6 +46,8 @@ type Summary struct {
 	ClockError string `json:"clock_error,omitempty"`
 	// LateS is how long after the start a machine that offers load heard of it.
 	LateS float64 `json:"late_s,omitempty"`
+	// AnswerWithin is the conductor's word on check.Config's.
+	AnswerWithin time.Duration `json:"answer_within_ns,omitempty"`
 
 	Load      *load.Summary      `json:"load,omitempty"`
 	History   check.History      `json:"history"`

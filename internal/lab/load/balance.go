@@ -8,14 +8,15 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
 const (
-	// probeEvery paces the health checks of an avoided node.
-	probeEvery = 20 * time.Millisecond
+	// An avoided node gets a health check every probeEvery. When many are avoided, they take turns, probeGap apart.
+	probeEvery, probeGap = 20 * time.Millisecond, 5 * time.Millisecond
 	// probePatience bounds a health check, and the opening of a connection.
 	probePatience = 2 * time.Second
 	// backlog is how long a node can sit on its peak load before a request
@@ -94,8 +95,30 @@ func (g *generator) layOut() error {
 			return fmt.Errorf("the job has a gateway for %q, but the scenario's nodes are s0-n0 to %s", name, g.nodes[len(g.nodes)-1].name)
 		}
 	}
+	g.chooseRefuge()
 	g.sizePools()
 	return nil
+}
+
+// refugeNodes is how many nodes take one node's buyers when its site is lost. Spread over hundreds, nearly every request
+// would need a new connection; see journal/decisions/leaving-a-site.md.
+const refugeNodes = 32
+
+// chooseRefuge gives neighbouring homes neighbouring stretches of the other sites' nodes, so that together they cover those evenly.
+func (g *generator) chooseRefuge() {
+	var others []*node
+	for _, site := range g.sites {
+		if !slices.Contains(site.nodes, g.home) {
+			others = append(others, site.nodes...)
+		}
+	}
+	if g.home == nil || len(others) <= refugeNodes {
+		return
+	}
+	first := slices.Index(g.nodes, g.home) * refugeNodes
+	for i := range refugeNodes {
+		g.refuge.nodes = append(g.refuge.nodes, others[(first+i)%len(others)])
+	}
 }
 
 func (n *node) resolve(gateway string) error {
@@ -154,14 +177,14 @@ func (g *generator) route(b *buyer) {
 		return
 	}
 	n.queue = append(n.queue, b)
-	if n.opening < min(len(n.queue), maxOpening) && !g.dial(n, false) {
+	if g.needsConnection(n) && !g.dial(n, false) {
 		b.starved = true
 	}
 }
 
 func (g *generator) standIn(site int) *node {
 	for _, h := range [...]health{healthy, silent} {
-		for _, r := range [...]*ring{&g.sites[site], &g.fleet} {
+		for _, r := range [...]*ring{&g.sites[site], &g.refuge, &g.fleet} {
 			if n := r.pick(h); n != nil {
 				return n
 			}
@@ -170,7 +193,8 @@ func (g *generator) standIn(site int) *node {
 	return nil
 }
 
-// avoid marks a node down and finds others for the requests queued at it.
+// avoid marks a node down and finds others for the requests queued at it. Silence moves a request only once, since each
+// move may open a connection. Where the generator's own link is what is slow, those would make more nodes seem silent.
 func (g *generator) avoid(n *node, h health) {
 	if n.health >= h {
 		return
@@ -179,6 +203,11 @@ func (g *generator) avoid(n *node, h health) {
 	queue := n.queue
 	n.queue = nil
 	for _, b := range queue {
+		if h == silent && b.moved {
+			n.queue = append(n.queue, b)
+			continue
+		}
+		b.moved = b.moved || h == silent
 		g.route(b)
 	}
 }
@@ -193,18 +222,29 @@ func (g *generator) noticeSilence(n *node, now time.Duration) {
 // listener's backlog: a dropped SYN costs a second.
 const maxOpening = 128
 
+func (g *generator) needsConnection(n *node) bool { return n.opening < min(len(n.queue), maxOpening) }
+
+func (g *generator) avoided() (count int) {
+	for _, n := range g.fleet.nodes {
+		if n.health != healthy {
+			count++
+		}
+	}
+	return count
+}
+
 // tend probes a node if it is avoided, and otherwise tops up its pool by at
 // most refill connections.
-func (g *generator) tend(n *node, now time.Duration, refill int) {
+func (g *generator) tend(n *node, now time.Duration, refill, avoided int) {
 	g.noticeSilence(n, now)
-	for n.opening < min(len(n.queue), maxOpening) && g.dial(n, false) {
+	for g.needsConnection(n) && g.dial(n, false) {
 	}
 	switch {
 	case n.health == healthy:
 		for n.probes < refill && n.open < n.want && n.health == healthy && g.open < g.job.MaxConnections && g.dial(n, true) {
 		}
 	case n.probes == 0 && now >= n.nextProbe:
-		n.nextProbe = now + probeEvery
+		n.nextProbe = now + max(probeEvery, time.Duration(avoided)*probeGap)
 		if last := len(n.idle) - 1; last >= 0 {
 			c := n.idle[last]
 			n.idle = n.idle[:last]

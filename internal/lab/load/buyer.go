@@ -23,6 +23,7 @@ type buyer struct {
 	sent    time.Duration // likewise, or NotSent
 	lag     time.Duration // how much of the delay in sending was the generator's own
 	behind  bool          // the generator sent one of its attempts over report.MaxLag late
+	moved   bool          // it has left the queue of a silent node
 	starved bool          // it waited because the generator was out of descriptors
 }
 

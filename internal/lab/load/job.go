@@ -7,6 +7,10 @@
 // Time counts from when a request was due, so a
 // slow system cannot slow the load that judges it.
 //
+// A buyer who waits for a connection has at most two opening for it, and idle ones
+// are closed to make room. So descriptors run short only when half as many buyers
+// are unanswered at once, and that then counts as the generator's own lag.
+//
 // A generator shares its machine with the system it measures, so it is one
 // thread around epoll, with its own small HTTP client. Measured runs start it
 // as a process with Launch, in a fleet one on each machine with its own share.

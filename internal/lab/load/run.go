@@ -44,11 +44,12 @@ type generator struct {
 	arrivals  *scenario.Arrivals
 	next      *buyer // nil once the traffic has ended
 
-	nodes []*node // by the scenario's index
-	sites []ring  // nodes that have a gateway
-	fleet ring
-	home  *node // of the job, or nil
-	heard bool  // some node has answered
+	nodes  []*node // by the scenario's index
+	sites  []ring  // nodes that have a gateway
+	fleet  ring
+	refuge ring  // where the home's buyers go first when its site is lost; empty for anywhere
+	home   *node // of the job, or nil
+	heard  bool  // some node has answered
 
 	poller        *poller
 	conns         map[int32]*conn
@@ -282,8 +283,9 @@ func (g *generator) dispatch(now time.Duration) {
 
 func (g *generator) keepHouse(now time.Duration) {
 	g.nextTick = now + tick
+	avoided := g.avoided()
 	for _, n := range g.fleet.nodes {
-		g.tend(n, now, g.refill)
+		g.tend(n, now, g.refill, avoided)
 	}
 	g.recorder.flush()
 	if now >= g.nextExpiry {
@@ -302,11 +304,7 @@ func (g *generator) reportProgress(now time.Duration) {
 	seconds := (p.At - g.reported.At).Seconds()
 	p.OfferedRPS = math.Round(float64(p.Offered-g.reported.Offered) / seconds)
 	p.GoodRPS = math.Round(float64(p.Good-g.reported.Good) / seconds)
-	for _, n := range g.fleet.nodes {
-		if n.health != healthy {
-			p.Avoided++
-		}
-	}
+	p.Avoided = g.avoided()
 	g.reported = p
 	select {
 	case g.reports <- p:
