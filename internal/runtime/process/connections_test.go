@@ -99,6 +99,21 @@ follow(again)`),
 			expectRefusal(t, "Have its pool check each connection", store, clients+`kept = connect()
 route("/", lambda _: query(kept))`, checked)
 		},
+		"a listed one that only one of four workers has": func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "Have its pool check each connection", store, clients+`
+server = http.server.HTTPServer(("127.0.0.1", 8080), Handler); Handler.protocol_version = "HTTP/1.0"
+for _ in range(3):
+    if os.fork() == 0: server.serve_forever()
+# Once it is a clone, this one leaves requests to the others for as long as they take them.
+kept = connect()
+route("/", lambda _: None if warming() else query(kept))
+import select
+while True:
+    select.select([server], [], [])
+    if warming() or (time.sleep(0.003), select.select([server], [], [], 0))[1][0]:
+        server.socket.setblocking(False); server._handle_request_noblock()`, checked)
+		},
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -23,6 +24,8 @@ const (
 	watchTime, flushTime = time.Second, 500 * time.Millisecond
 	// trialSteps is how many times warmup_timeout all trials may take.
 	trialSteps = 4
+	// mostSampleRounds bounds how often sampleEveryWorker sends each the sample, whose calls are real.
+	mostSampleRounds = 8
 )
 
 // examine tries clones of the snapshot before anyone relies on it, and returns one refusal with all that the
@@ -168,8 +171,40 @@ func (w *warmup) measureClone(ctx context.Context, t *template, parent parentEvi
 		close(w.whole) // no further chunk is hot
 		err = w.weigh(clone, parent)
 	}
+	if err == nil && len(parent.held) > 0 {
+		err = clone.sampleEveryWorker()
+	}
 	if err != nil {
 		return clone.postMortem("trying a clone", err)
+	}
+	return nil
+}
+
+// sampleEveryWorker is for a clone that holds dead connections. Each may belong to one process or thread, and fail only a
+// request that comes there. A thread cannot be aimed at, but a pool's threads take turns.
+func (in *instance) sampleEveryWorker() error {
+	sample := func(c client) error {
+		response, _, err := c.do(context.Background(), nil, in.fn.SampleRequest(), time.Now().Add(in.fn.Timeout))
+		if answer, _ := abi.ParseResponse(response); err == nil && answer.Status >= http.StatusInternalServerError {
+			err = fmt.Errorf("it was answered with %d", answer.Status)
+		}
+		if err != nil {
+			return fmt.Errorf("the sample request failed in another worker or thread: %w", err)
+		}
+		return nil
+	}
+	l, rounds := in.listeners(), in.cell.Threads()
+	round := func() error { return sample(in.client) }
+	if len(l.onPort) > 1 && !l.proxied(in.cell) {
+		rounds /= len(l.onPort)
+		round = func() error {
+			return forEach(in.gather(l), func(_ jail.Process, conn jail.Conn) error { return sample(in.client.over(conn)) })
+		}
+	}
+	for range min(rounds, mostSampleRounds) {
+		if err := round(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
