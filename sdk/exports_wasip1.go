@@ -75,6 +75,11 @@ func rest(limitMillis uint32) {
 //go:wasmexport forktree_serve
 func serve() { host.Serve(&requests) }
 
+// setsAsideAlone is never called. It tells the node that SetAside is safe with one lane.
+//
+//go:wasmexport forktree_sets_aside
+func setsAsideAlone() {}
+
 //go:wasmexport forktree_finish
 func finish(graceMillis, isLast uint32) {
 	for lane := range requests.lanes { // nobody waits for the handlers that are left

@@ -24,7 +24,7 @@ var requests server
 type lane struct {
 	seat
 	goroutine         uint64
-	waits             func() bool // that goroutine; nil until it has run
+	runner            goruntime.Goroutine // the same; none until it has run
 	begun             chan struct{}
 	request, response []byte
 	ctx               context.Context    // of the open request
@@ -61,12 +61,16 @@ func (s *server) HangUp(number int) {
 }
 
 // SetAside gives a lane a new goroutine, and lets the handler that waits go on in the old one, as a normal server would.
-// The node does not ask this with one lane: the program may have no locks, and the next request would meet its half-done work.
+// With one lane the program may have no locks, so the handler stays where it is, as if it had panicked there.
+// It goes on only if the program turns out to wait for a lock, which the handler may have.
 func (s *server) SetAside(number int) {
-	l := s.lanes[number]
+	l, alone := s.lanes[number], host.Lanes() == 1
 	l.pastGrace = true
-	if l.cancel == nil || s.aside >= host.Lanes() || l.waits == nil || !l.waits() || !l.giveUp() {
+	if l.cancel == nil || s.aside >= host.Lanes() || !l.runner.Waits() || alone && !goruntime.CanHold() || !l.giveUp() {
 		return
+	}
+	if alone {
+		l.runner.Hold()
 	}
 	close(l.begun)
 	s.lanes[number] = newLane(number)
@@ -104,7 +108,7 @@ func (l *lane) serve() {
 			go l.serve()
 		}
 	}()
-	l.goroutine, l.waits = goruntime.GoroutineID(), goruntime.WatchSelf()
+	l.goroutine, l.runner = goruntime.GoroutineID(), goruntime.Self()
 	var number, turn int
 	for range l.begun {
 		if number = 0; host.Lanes() > 1 {

@@ -31,7 +31,6 @@ func TestBadGuestCostsOneRequestAndOneInstance(t *testing.T) {
 		says    string
 	}{
 		{"/spin", runtime.ErrTimeout, "timeout"},
-		{"/sleep?ms=3600000", runtime.ErrTimeout, "timeout"},
 		{"/crash", runtime.ErrCrashed, "wasm trap"},
 		{"/trap", runtime.ErrCrashed, "out of bounds"},
 		{"/exit", runtime.ErrCrashed, "exited with status 3"},

@@ -23,6 +23,9 @@ const (
 // awaitLateAnswer returns at once, with the error for the request's caller.
 func (in *instance) awaitLateAnswer(r *request, patience time.Duration) *runtime.Overdue {
 	in.notify(r, wire.HangUp)
+	if in.line.lanes() == 1 {
+		patience += in.fn.Grace // it will not run once it is set aside, so it first gets the time that a stop would give it
+	}
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
@@ -48,9 +51,9 @@ func (in *instance) awaitHandler(r *request, patience time.Duration) bool {
 	return true
 }
 
-// setAside reports whether the instance can go on. One that takes a request at a time cannot.
+// setAside reports whether the instance can go on.
 func (in *instance) setAside(r *request) bool {
-	for try := 0; try < asideTries && in.line.lanes() > 1; try++ {
+	for range asideTries {
 		in.notify(r, wire.SetAside)
 		if in.awaitHandler(r, asideEvery) {
 			fmt.Fprintln(in.output, "forktree:", hangAdvice)

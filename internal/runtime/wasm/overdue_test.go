@@ -13,7 +13,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/sys/poll"
-	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func timeOut(t *testing.T, clone runtime.Instance, uri string) *runtime.Overdue {
@@ -58,15 +57,24 @@ func TestTimeoutOfAHandlerThatReturnsCostsNoOtherRequestsWork(t *testing.T) {
 	}
 }
 
-func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
+// hangTwice leaves an instance with one lane more hung handlers than it may have.
+func hangTwice(t *testing.T, clone runtime.Instance) (over <-chan struct{}) {
+	t.Helper()
+	<-overrun(t, clone, "/sleep?ms=3600000")
+	return overrun(t, clone, "/sleep?ms=3600000")
+}
+
+func TestHandlerThatSpinsOrIsTheSecondToHangEndsItsInstance(t *testing.T) {
 	r, log := loggedRuntime(t)
 	s := newUpstream(t).subject(t, "basket of a great age")
 	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
-	for _, uri := range []string{"/sleep?ms=3600000", "/spin"} {
+	for name, hang := range map[string]func(runtime.Instance) <-chan struct{}{
+		"a spin":    func(clone runtime.Instance) <-chan struct{} { return timeOut(t, clone, "/spin").Over },
+		"two hangs": func(clone runtime.Instance) <-chan struct{} { return hangTwice(t, clone) },
+	} {
 		clone := startOn(t, r, s.spec())
-		<-timeOut(t, clone, uri).Over
-		if !poll.Closed(clone.Retiring()) {
-			t.Errorf("after %s it did not ask to be replaced", uri)
+		if <-hang(clone); !poll.Closed(clone.Retiring()) {
+			t.Errorf("after %s it did not ask to be replaced", name)
 		}
 		awaitGone(t, clone)
 	}
@@ -75,14 +83,34 @@ func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
 
 func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J60")
 	s := newUpstream(t).subject(t, "basket of a great age")
 	s.fn.Timeout, s.fn.Grace = 5*time.Second, time.Second
 	clone := s.clone(t)
 	get(t, clone, "/basket?buyer=ann")
 	timeOut(t, clone, "/sleep?ms=3600000")
 	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
-		bug.Errorf("the buyer is no longer waiting to be sent")
+		t.Errorf("the buyer is no longer waiting to be sent")
+	}
+}
+
+// With one lane a program needs no locks, so a handler that wakes after later requests would act on what it read before them.
+func TestHandlerThatHungAloneGoesOnOnlyIfTheProgramWaitsForALock(t *testing.T) {
+	t.Parallel()
+	s := newUpstream(t).subject(t, "")
+	s.fn.Grace = 50 * time.Millisecond
+	for uri, returned := range map[string]string{"/late": "0", "/late-with-lock": "1"} {
+		clone := s.clone(t)
+		<-overrun(t, clone, uri)
+		get(t, clone, "/go-on?with=stale&ms=20")
+		if got := get(t, clone, "/produced"); got != "0" {
+			t.Errorf("%s has run beside a later request", uri)
+		}
+		get(t, clone, "/garbage?kb=30000") // the collector must cope with a goroutine that is in no queue
+		get(t, clone, "/basket?buyer=ann")
+		get(t, clone, "/sleep?ms=20")
+		if got := get(t, clone, "/produced"); got != returned {
+			t.Errorf("%s has returned %s times", uri, got)
+		}
 	}
 }
 
@@ -90,10 +118,10 @@ func TestBufferIsFlushedAfterARequestThatNeverReturns(t *testing.T) {
 	t.Parallel()
 	u := newUpstream(t)
 	s := u.subject(t, "hook")
-	s.fn.Timeout, s.fn.Grace = 5*time.Second, 5*time.Second
+	s.fn.Grace = 5 * time.Second
 	clone := s.clone(t)
 	want := placeOrders(t, clone, 3)
-	timeOut(t, clone, "/sleep?ms=3600000")
+	hangTwice(t, clone)
 	awaitGone(t, clone)
 	if !slices.Equal(u.takeBuyers(), want) {
 		t.Error("the upstream did not hear of every buyer")

@@ -3,7 +3,6 @@ package wasm_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -502,11 +501,9 @@ func TestTimeoutCostsNoOtherRequestsWork(t *testing.T) {
 	s := u.subject(t, "")
 	s.fn.Timeout, s.fn.Grace = 4*time.Second, 8*time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=13000&url="+u.URL+"/receipt") // a second after the handler has been given up
-	if _, err := wasmtest.Get(clone, "/sleep?ms=3600000"); !errors.Is(err, runtime.ErrTimeout) {
-		t.Fatalf("got %v", err)
-	}
-	awaitGone(t, clone)
+	get(t, clone, "/after?ms=21000&url="+u.URL+"/receipt") // a second after the handler has been given up
+	<-timeOut(t, clone, "/sleep?ms=3600000").Over
+	stop(t, clone)
 	if calls := u.take(); !slices.Equal(calls, []string{"/receipt"}) {
 		t.Errorf("the calls were %q", calls)
 	}

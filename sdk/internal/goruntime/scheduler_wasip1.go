@@ -77,11 +77,25 @@ func GoroutineID() uint64 { return getm().running.id }
 // Two of a goroutine's statuses.
 const isRunning, isWaiting = 2, 4
 
-// WatchSelf returns a check that the calling goroutine is blocked or asleep, which holds for as long as it lives.
-func WatchSelf() (waits func() bool) {
-	self := getm().running
-	return func() bool { return self.status == isWaiting }
-}
+// A Goroutine is valid for as long as it lives. The zero value is none.
+type Goroutine struct{ g *goroutine }
+
+// Self returns the calling goroutine.
+func Self() Goroutine { return Goroutine{getm().running} }
+
+// Waits reports whether it is blocked or asleep.
+func (g Goroutine) Waits() bool { return g.g != nil && g.g.status == isWaiting }
+
+// hold mirrors a variable that forktree's build adds to package runtime.
+//
+//go:linkname hold runtime.forktreeHold
+var hold func(unsafe.Pointer)
+
+// CanHold is false in a module that was built without forktree's changes to Go.
+func CanHold() bool { return hold != nil }
+
+// Hold keeps a goroutine that waits from running again, until any goroutine waits for a lock. Only one is held at a time.
+func (g Goroutine) Hold() { hold(unsafe.Pointer(g.g)) }
 
 func schedulerIsAsMirrored() bool {
 	var text [64]byte

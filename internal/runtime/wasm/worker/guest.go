@@ -27,6 +27,7 @@ const (
 	serveExport  = "forktree_serve"
 	finishExport = "forktree_finish"
 	restExport   = "forktree_rest"
+	asideExport  = "forktree_sets_aside"
 )
 
 const (
@@ -42,14 +43,15 @@ const (
 // A guest is one wasmtime instance. Its linear memory never moves: wasmtime
 // reserves all 4 GiB of addresses, and growing only changes their protection.
 type guest struct {
-	store    *wasmtime.Store
-	instance *wasmtime.Instance
-	memory   *wasmtime.Memory
-	handle   *wasmtime.Func
-	serve    *wasmtime.Func
-	view     []byte // the memory, at the size it had when last asked
-	fullSize int64  // the size of memory at which it asks to be replaced; 0 before it serves, and once it has asked
-	shared   bool   // its memory is the file that will be the snapshot
+	store     *wasmtime.Store
+	instance  *wasmtime.Instance
+	memory    *wasmtime.Memory
+	handle    *wasmtime.Func
+	serve     *wasmtime.Func
+	view      []byte // the memory, at the size it had when last asked
+	fullSize  int64  // the size of memory at which it asks to be replaced; 0 before it serves, and once it has asked
+	shared    bool   // its memory is the file that will be the snapshot
+	setsAside bool   // it has asideExport
 
 	// faults is the userfaultfd of a lazy or traced clone. It must outlive the mapping:
 	// once no process holds it, missing pages read as zeros.
@@ -73,11 +75,12 @@ func (w *worker) instantiate() (*guest, error) {
 		return nil, fmt.Errorf("the module does not fit memory_limit_mb or docs/guest-interface.md: %w", err)
 	}
 	g := &guest{
-		store:    store,
-		instance: instance,
-		memory:   instance.GetExport(store, memoryExport).Memory(),
-		handle:   instance.GetFunc(store, handleExport),
-		serve:    instance.GetFunc(store, serveExport),
+		store:     store,
+		instance:  instance,
+		memory:    instance.GetExport(store, memoryExport).Memory(),
+		handle:    instance.GetFunc(store, handleExport),
+		serve:     instance.GetFunc(store, serveExport),
+		setsAside: instance.GetFunc(store, asideExport) != nil,
 	}
 	g.view = g.memory.UnsafeData(store)
 	return g, nil

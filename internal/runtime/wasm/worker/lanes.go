@@ -49,8 +49,9 @@ type hangUp struct {
 	final  bool // the handler is to be set aside
 }
 
+// noteSetAside keeps the notice from a guest with one lane that would let the handler run on, beside requests that expect to be alone.
 func (w *worker) noteSetAside(ticket wire.Ticket) {
-	if slices.Contains(w.lanes, ticket) {
+	if (len(w.lanes) > 1 || w.guest.setsAside) && slices.Contains(w.lanes, ticket) {
 		w.hangUps = append(w.hangUps, hangUp{ticket, true})
 	}
 }

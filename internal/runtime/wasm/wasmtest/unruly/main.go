@@ -182,6 +182,10 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		answerInParts(w, r)
 	case "late":
 		answerLate(w)
+	case "late-with-lock":
+		basket.Lock()
+		answerLate(w)
+		basket.Unlock()
 	case "go-on":
 		goOn <- r.FormValue("with")
 		time.Sleep(time.Duration(number("ms")) * time.Millisecond)
