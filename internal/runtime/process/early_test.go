@@ -72,6 +72,28 @@ require('http2').createServer().on('stream', (stream, head) => {
 	awaitAnswer(t, in, "/", "8") // CANCEL
 }
 
+func TestNodeServerInH2CSeesNoEndOfAnUploadThatWasCut(t *testing.T) {
+	const keep = `const ended = []; let closed = 0;
+function keep(body, path) {
+  if (path === '/whole' || path === '/cut') body.resume().on('end', () => ended.push(path)).on('close', () => setImmediate(() => closed++));
+}
+const tally = () => closed + ' closed, and ended: ' + ended;
+require('http2').createServer()`
+	for api, handler := range map[string]string{
+		"stream":  `(stream, head) => { keep(stream, head[':path']); stream.respond(); stream.end(tally()) }`,
+		"request": `(request, response) => { keep(request, request.url); response.end(tally()) }`,
+	} {
+		t.Run(api, func(t *testing.T) {
+			t.Parallel()
+			in := nodeReplica(t, keep+".on('"+api+"', "+handler+").listen(8080)", true)
+			ask(t, in, request("POST", "/whole", "all of it"))
+			upload, _ := uploading("/cut", "half", 100)
+			open(t, in, upload).Close()
+			awaitAnswer(t, in, "/", "2 closed, and ended: /whole")
+		})
+	}
+}
+
 func TestNodeServerReadsOnAfterItsAnswer(t *testing.T) {
 	t.Parallel()
 	const server = `let size = 0;

@@ -2,6 +2,7 @@
 // So the flag is withdrawn for the first worker that has a limit of its own. Other workers get the default as theirs.
 'use strict';
 const { syncBuiltinESMExports } = require('module'); // since Node.js 12
+require('./uploads.cjs'); // no other agent is in every clone and replica
 
 // forktree's comes first. If the program gives the flag too, that wins, as it does elsewhere.
 const flags = `${process.env.NODE_OPTIONS} ${process.execArgv.join(' ')}`.match(/--max[-_]old[-_]space[-_]size\S*/g);
