@@ -886,3 +886,5 @@ Models found these at a219218a, each testing one part from outside.
 - [J2400](bug-j2400-rollback-untried-if-the-database-is-silent.md): a rollback goes ahead though its trial failed, if the database's new address does not answer
 - [J2401](bug-j2401-callee-is-ended-for-a-place-that-is-then-taken.md): a min's callee is ended to move to a free place, which the same request then takes
 - [J2420](bug-j2420-rollback-untried-while-sessions-are-prepared.md): J2400 remains on a node that has no session left of the older revision
+- [J2500](bug-j2500-one-worker-holds-a-dead-connection.md): a wrong `checked_connections` line passes the deploy, and new clones answer 500
+- [J2501](bug-j2501-node-ends-a-cut-upload.md): a Node.js server in h2c gets `end` for an upload that was cut

@@ -16,4 +16,4 @@ close and a TCP reset, and those two after a GOAWAY. Each gives either `end` or 
 
 **Test.** `TestAbandonedUploadDoesNotEndANodeServerThatHasAnsweredIt`.
 
-**Cost.** A Node.js handler must look at `stream.rstCode` to tell a cut upload from a whole one, as it must with no node before it.
+**Cost.** A Node.js handler must look at `stream.rstCode` to tell a cut upload from a whole one, as it must with no node before it. An agent [has since mended that](bug-j2501-node-ends-a-cut-upload.md).

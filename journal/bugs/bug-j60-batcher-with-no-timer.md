@@ -104,3 +104,5 @@ It was not kept, since no function would then be reborn for its garbage (`TestAn
 
 **Since replicas became the default.** Rebirth is gone: an instance always collects its garbage, keeps its memory, and grows to `memory_limit_mb`. Nothing follows values through channels any more, and a batch that nothing flushes ends with its instance, as on a server. What is left is a handler that has not returned `grace` after its `timeout`: its instance still ends (`TestBufferOutlastsARequestThatNeverReturns`, an expected failure), after `OnFlush`.
 [clone-contract-go](../decisions/clone-contract-go.md) has the test that replaces those above.
+
+**With one lane.** The first handler that hangs [no longer costs the instance](../decisions/hung-handler-alone.md).

@@ -20,3 +20,4 @@ and with a `concurrency` of 1: such a program needs no locks, so neither unwindi
 reached the database and a host. They get `timeout` and twice `grace`, which is more than any other stop gives; [J1572](bug-j1572-half-a-second-to-finish.md) was the exception. What is lost is what any
 release loses too: a batch with no hook, or a later timer. Only further requests could fill that batch. A program that reads its stock, waits and then writes it is sound at this `concurrency`,
 and looks the same from outside, so no request may run beside the one that hangs.
+That was [answered later](../decisions/hung-handler-alone.md), by keeping the handler from running again.

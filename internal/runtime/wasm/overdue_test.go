@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func timeOut(t *testing.T, clone runtime.Instance, uri string) *runtime.Overdue {
@@ -90,6 +91,19 @@ func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
 	timeOut(t, clone, "/sleep?ms=3600000")
 	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
 		t.Errorf("the buyer is no longer waiting to be sent")
+	}
+}
+
+func TestBufferOutlastsAHandlerThatSpins(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J60")
+	s := newUpstream(t).subject(t, "basket of a great age")
+	s.fn.Grace = 50 * time.Millisecond
+	clone := s.clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	<-overrun(t, clone, "/spin")
+	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
+		bug.Errorf("the buyer is no longer waiting to be sent")
 	}
 }
 
