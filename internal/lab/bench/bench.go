@@ -65,8 +65,9 @@ type run struct {
 	cluster  *local.Cluster
 	links    *linkmodel.Model
 	switches map[string]*labnode.Switches
-	power    *power.Switch         // nil without fencing
-	lives    map[string]*lifecycle // by node
+	rations  map[string]*host.Ration // by node, if the scenario starves any
+	power    *power.Switch           // nil without fencing
+	lives    map[string]*lifecycle   // by node
 	watcher  *watcher
 	judge    *judge
 	cpu      host.CPUMeter

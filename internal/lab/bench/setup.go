@@ -96,6 +96,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		r.undo = append(r.undo, func() { unmap() })
 		r.switches[n.Name], r.lives[n.Name], siteIndex[n.Site] = switches, &lifecycle{}, n.SiteIndex
 	}
+	if err := r.makeRations(); err != nil {
+		return err
+	}
 	rtt := r.Scenario.SiteRTTs()
 	config := local.Config{
 		OwnSessions: true,
@@ -127,11 +130,35 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	return nil
 }
 
+// makeRations gives every node one, since any may turn out to be the victim.
+func (r *run) makeRations() error {
+	if !r.Scenario.Starves() {
+		return nil
+	}
+	r.rations = map[string]*host.Ration{}
+	for _, n := range r.Scenario.Fleet.Nodes() {
+		ration, err := host.NewRation()
+		if err != nil {
+			return err
+		}
+		r.rations[n.Name] = ration
+		r.undo = append(r.undo, func() {
+			if err := ration.Remove(); err != nil {
+				r.console.say("cleaning up: %v", err)
+			}
+		})
+	}
+	return nil
+}
+
 // customize makes a node a lab node. It is told nothing of traffic, events or seed.
 func (r *run) customize(spec *local.NodeSpec) {
 	settings := labnode.Settings{Policy: r.Policy.Name, Switches: r.switchesPath(spec.Name), Bug: r.Bug}
 	settings.DiskMBPerS = r.Scenario.Fleet.DiskMBPerS
 	settings.HoldWarmUps = r.Scenario.WarmsAhead()
+	if ration := r.rations[spec.Name]; ration != nil {
+		settings.Ration = ration.Folder
+	}
 	if r.Policy.Cold {
 		settings.ColdStart = map[string]time.Duration{}
 		for _, f := range r.Scenario.Functions {

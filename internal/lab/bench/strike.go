@@ -118,6 +118,9 @@ func (r *run) hitNode(e scenario.Event, n *local.Node, random *rand.Rand) (mende
 		}, nil
 	case scenario.Stop:
 		return r.stop(e, n)
+	case scenario.Starve:
+		lift, err := r.rations[n.Name].Limit(e.Cores)
+		return func(context.Context) error { return lift() }, err
 	case scenario.StaleHeat:
 		return raise(&r.switches[n.Name].StaleHeat), nil
 	case scenario.FillSlots:

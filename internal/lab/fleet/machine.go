@@ -81,6 +81,7 @@ type machine struct {
 	near     *client.Node // its own node, or else a voter
 	process  *nodeProcess // nil without a node
 	switches *labnode.Switches
+	ration   *host.Ration // nil unless the scenario starves nodes
 	checker  *check.Checker
 	office   *backoffice.Office
 	deployer *bench.Deployer // used if it conducts
@@ -104,6 +105,13 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 	m.summary = Summary{Policy: o.Policy.Name, Standby: o.Standby.String(), Seed: o.Scenario.Seed, Hardware: host.ThisMachine().String(), Conducted: o.Example != ""}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if o.Scenario.Starves() && o.Node != NoNode {
+		var err error
+		if m.ration, err = host.NewRation(); err != nil {
+			return nil, err
+		}
+		defer m.ration.Remove()
+	}
 	defer m.closePower()
 	if err := m.setUp(); err != nil {
 		return nil, err

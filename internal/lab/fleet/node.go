@@ -35,6 +35,9 @@ func (m *machine) nodeArgs() []string {
 		settings.ColdStart[f.Name] = f.ColdStart
 	}
 	settings.HoldWarmUps = m.Scenario.WarmsAhead()
+	if m.ration != nil {
+		settings.Ration = m.ration.Folder
+	}
 	if m.Profile {
 		settings.Profile = filepath.Join(m.Data, "node.prof")
 	}

@@ -74,6 +74,8 @@ func (m *machine) hit(e scenario.Event) (mend func() error, err error) {
 		return func() error { return m.process.revive(true) }, m.process.signal(syscall.SIGKILL)
 	case scenario.Pause:
 		return func() error { return m.process.revive(false) }, m.process.signal(syscall.SIGSTOP)
+	case scenario.Starve:
+		return m.ration.Limit(e.Cores)
 	case scenario.StaleHeat:
 		return raise(&m.switches.StaleHeat), nil
 	}

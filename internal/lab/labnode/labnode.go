@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/memory/depot"
 	"github.com/forktree/forktree/internal/node"
@@ -38,6 +39,7 @@ type Settings struct {
 	Profile    string                   `json:"profile,omitempty"`       // the file for a CPU profile
 	CapLink    bool                     `json:"cap_link,omitempty"`      // traffic with other nodes keeps to Switches.LinkKbit
 	DiskMBPerS float64                  `json:"disk_mb_s,omitempty"`     // reads of cached images keep to this rate
+	Ration     string                   `json:"ration,omitempty"`        // the folder of a host.Ration to join
 	Bug        Bug                      `json:"bug,omitempty"`
 
 	HoldWarmUps bool `json:"hold_warm_ups,omitempty"` // see TurnVariable
@@ -57,6 +59,11 @@ func (s *Settings) Type() string          { return "json" }
 
 // Apply sets the node's hooks. What it opens stays open until the process ends.
 func (s *Settings) Apply(config *node.Config) (err error) {
+	if s.Ration != "" {
+		if err := host.JoinRation(s.Ration); err != nil {
+			return err
+		}
+	}
 	switches := new(Switches)
 	if s.Switches != "" {
 		if switches, _, err = OpenSwitches(s.Switches); err != nil {

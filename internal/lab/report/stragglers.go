@@ -65,7 +65,7 @@ func (t *timeTable) whyBehind(node string) (reason, detail string) {
 	site, _, _ := strings.Cut(node, "-")
 	for _, e := range t.r.Events {
 		if slices.Contains(e.Hit, node) || slices.Contains(e.Hit, site) {
-			if detail = fmt.Sprintf("%s at %.1f s", e.Do, e.AtS); scenario.Action(e.Do) == "starve" {
+			if detail = fmt.Sprintf("%s at %.1f s", e.Do, e.AtS); scenario.Action(e.Do) == scenario.Starve {
 				return starved, detail
 			}
 			return byFault, detail

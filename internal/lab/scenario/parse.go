@@ -30,6 +30,9 @@ const (
 	maxMbit      = 1e8
 )
 
+// leastCores is the smallest share that the kernel can give in each of a starved node's periods.
+const leastCores = 0.05
+
 // MaxConcurrency is the most that a manifest allows.
 const MaxConcurrency = 1024
 
@@ -285,12 +288,13 @@ var eventKeys = map[Action][]string{
 	SlowLink:  {"target", "count", "for_s", "mbit"},
 	StaleHeat: {"target", "count", "for_s"},
 	FillSlots: {"target", "count", "for_s"},
+	Starve:    {"target", "count", "for_s", "cores"},
 	Publish:   {"function", "changed", "warmed"},
 	Scale:     {"function", "instances"},
 }
 
 func parseEvent(v value, s *Scenario) Event {
-	e := Event{Do: oneOf(v.key("do").required(), Kill, Kill, Pause, Stop, Partition, SlowLink, StaleHeat, FillSlots, Publish, Scale)}
+	e := Event{Do: oneOf(v.key("do").required(), Kill, Kill, Pause, Stop, Partition, SlowLink, StaleHeat, FillSlots, Starve, Publish, Scale)}
 	v.name = "a " + string(e.Do) + " event"
 	v.mapping(append([]string{"at_s", "do"}, eventKeys[e.Do]...)...)
 	if e.At = v.key("at_s").required().duration(time.Second, 0, 0); e.At > s.Duration() {
@@ -339,6 +343,8 @@ func parseFault(v value, fleet Fleet, e *Event) {
 	switch e.Do {
 	case Kill:
 		e.Disk = oneOf(v.key("disk"), DiskKept, DiskKept, DiskEmpty, DiskOld, DiskCorrupt)
+	case Starve:
+		e.Cores = v.key("cores").required().number(0, leastCores, 1024)
 	case SlowLink:
 		e.Mbit = v.key("mbit").required().number(0, 0.001, maxMbit)
 	}

@@ -9,6 +9,7 @@ package scenario
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
@@ -114,6 +115,13 @@ type Traffic struct {
 	SiteSkew      float64 // Zipf exponent over entry sites, the first being busiest
 	HotSetMovesAt []time.Duration
 	Retry         Retry
+	Buyers        Buyers
+}
+
+// Buyers makes requests come from browsers. Each has an address and a new TLS and HTTP/2 connection of its own.
+type Buyers struct {
+	Requests int           // that each makes; 0 means that there are no browsers
+	Think    time.Duration // between two of them
 }
 
 // A Point is the rate, in requests a second, at one moment.
@@ -138,6 +146,7 @@ type Event struct {
 	Disk      Disk          // Kill: what the node finds when it restarts
 	OneWay    bool          // Partition
 	Mbit      float64       // SlowLink
+	Cores     float64       // Starve: the most processor time that the node and its instances get
 	Function  string        // Publish and Scale
 	Instances int           // Scale: the total
 	Changed   *float64      // Publish: the share of records that get new data; nil means all
@@ -158,6 +167,7 @@ const (
 	SlowLink  Action = "slow_link"
 	StaleHeat Action = "stale_heat"
 	FillSlots Action = "fill_slots"
+	Starve    Action = "starve"
 	Publish   Action = "publish"
 	Scale     Action = "scale"
 )
@@ -207,6 +217,16 @@ func (s *Scenario) Duration() time.Duration {
 		}
 	}
 	return end
+}
+
+// Starves reports whether an event limits a node's processor time.
+func (s *Scenario) Starves() bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == Starve })
+}
+
+// HasBrowsers reports whether the gateways must speak TLS.
+func (s *Scenario) HasBrowsers() bool {
+	return slices.ContainsFunc(s.Functions, func(f Function) bool { return f.Traffic.Buyers.Requests > 0 })
 }
 
 // FunctionIndex returns the named function's place in Functions, or -1.

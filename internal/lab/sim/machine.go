@@ -57,6 +57,9 @@ type machine struct {
 	incarnation      int64
 	fenced, draining bool
 
+	starvedTo []float64  // cores, once for each fault in force
+	ownCores  *processor // meanwhile
+
 	staleHeat, slotsFilled int // faults in force
 	forks                  int
 	planningTime           time.Duration // of a core, in the scored window

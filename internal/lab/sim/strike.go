@@ -112,6 +112,8 @@ func (n *node) hitNode(e scenario.Event) (mend func()) {
 		}
 	case scenario.Stop:
 		return n.stop()
+	case scenario.Starve:
+		return n.starve(n.machine, e.Cores)
 	case scenario.StaleHeat:
 		n.staleHeat++
 		return func() { n.staleHeat-- }
