@@ -46,7 +46,7 @@ func (r *processRuntime) Package(ctx context.Context, fn manifest.Function, arti
 	if err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	contents, err := r.pack(ctx, fn, artifact, given, progress.Redacted(redactor.Redact))
+	contents, err := r.pack(withWatcher(ctx, progress), fn, artifact, given, progress.Redacted(redactor.Redact))
 	if err != nil {
 		return snapshot.Contents{}, nil, redactor.RedactError(err)
 	}

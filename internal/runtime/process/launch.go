@@ -159,12 +159,12 @@ func (in *instance) launch(ctx context.Context, order warden.Order) (launched, e
 func (in *instance) awaitFirstReady(ctx context.Context) error {
 	stop := context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })
 	defer stop()
-	status := 0
+	status, unready := 0, in.followUnreadiness(ctx)
 	var doubtAt time.Time
 	for in.cell.Err() == nil {
-		last, connected := in.readyStatus()
-		status = cmp.Or(last, status)
-		if last == http.StatusUnsupportedMediaType && in.client.h2c && !in.fn.MeansReady(last) {
+		last, connected := in.askReady()
+		status = cmp.Or(last.Status, status)
+		if last.Status == http.StatusUnsupportedMediaType && in.client.h2c && !in.fn.MeansReady(last.Status) {
 			return errWantsGRPC
 		}
 		if status != 0 || !connected || doubtAt.IsZero() {
@@ -181,13 +181,20 @@ func (in *instance) awaitFirstReady(ctx context.Context) error {
 			}
 			return context.Cause(ctx)
 		}
-		time.Sleep(readyPeriod)
+		if err := unready.pause(last); err != nil {
+			return in.withLastAnswer(err, status)
+		}
 	}
+	return in.withLastAnswer(cmp.Or(context.Cause(ctx), in.cell.Err()), status)
+}
+
+// withLastAnswer adds to why a server did not become ready what it last said, unless that is 0.
+func (in *instance) withLastAnswer(err error, status int) error {
 	if status == 0 {
-		return in.cell.Err()
+		return err
 	}
 	return fmt.Errorf("%w. Its last answer was %d, to \"Host: %s\"; a Host among the sample's headers replaces that. "+
-		"Requests come from %v, and not from loopback", in.cell.Err(), status, in.fn.ProbeHost(), jail.Peer)
+		"Requests come from %v, and not from loopback", err, status, in.fn.ProbeHost(), jail.Peer)
 }
 
 // startCost weighs a server that has just been launched, or has answered its samples since.

@@ -36,7 +36,7 @@ func (in *instance) findLanes() int {
 		return min(len(in.listeners().onPort), most)
 	}
 	began := time.Now()
-	in.readyStatus()
+	in.askReady()
 	patience := stalledAfter + 2*time.Since(began)
 	var asking sync.WaitGroup
 	defer asking.Wait() // the last is answered once the others are finished

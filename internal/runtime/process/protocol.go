@@ -42,9 +42,9 @@ func (in *instance) wrongProtocol() error {
 	return errSpeaksHTTP1
 }
 
-// readyStatus returns the server's status at the manifest's ready path, or 0 for no answer. connected says that the server listens.
-func (in *instance) readyStatus() (status int, connected bool) {
+// askReady returns the server's answer at the manifest's ready path, whose status is 0 for none. connected says that the server listens.
+func (in *instance) askReady() (answer abi.Response, connected bool) {
 	response, _, err := in.client.do(context.Background(), nil, in.fn.ReadyRequest(), time.Time{})
-	answer, _ := abi.ParseResponse(response)
-	return answer.Status, !errors.Is(err, runtime.ErrNotStarted)
+	answer, _ = abi.ParseResponse(response)
+	return answer, !errors.Is(err, runtime.ErrNotStarted)
 }

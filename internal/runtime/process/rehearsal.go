@@ -42,7 +42,7 @@ func (in *instance) rehearseStart() {
 	if conn, err := in.cell.Dial(in.fn.Port, time.Now()); err == nil {
 		conn.Close()
 	}
-	in.readyStatus()
+	in.askReady()
 	in.kept.closeIdle()
 }
 

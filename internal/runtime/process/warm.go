@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -65,7 +66,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	}
 	w := &warmup{runtime: r, fn: fn, artifact: artifact, memory: memory, whole: make(chan struct{})}
 	w.progress = progress.Redacted(w.redactor.Redact)
-	err = w.run(ctx)
+	err = w.run(withWatcher(ctx, progress))
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)
 	if err := cmp.Or(err, seekErr); err != nil {
 		w.Close()
@@ -164,7 +165,7 @@ func (in *instance) answerToSample(request []byte) (abi.Response, error) {
 
 // postMortem ends the instance, and adds what it last printed to an error.
 func (in *instance) postMortem(step string, err error) error {
-	if cause := in.dismissal.Load(); cause != nil {
+	if cause := in.dismissal.Load(); cause != nil && !errors.Is(err, *cause) {
 		err = *cause // err only follows from that
 	}
 	if in.letFinish(); in.output.LastWords() != "" {
