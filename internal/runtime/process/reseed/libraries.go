@@ -8,11 +8,20 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
+	// searchStep is in bytes. So many stay in the processor's cache between searches, of which mostSearches run at once.
+	searchStep, mostSearches = 256 << 10, 4
+	// notePrefix starts each note of an agent.
+	notePrefix = "forktree\x00"
 	// stockMark starts a note of node.cjs, which goes on with the file that drew in bulk.
 	stockMark = "forktree\x00stock\x00"
 	// maxNote and maxStocks bound the bytes of one note, and how many are reported.
@@ -97,39 +106,86 @@ func looksDrawn(key []byte) bool {
 // examineMemory finds libraries that the sample request may not reach, and so the
 // comparison of trial clones may not.
 func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advice string)) error {
-	const step = 256 << 10 // bytes; it stays in the processor's cache between searches
-	buffer, stocks := make([]byte, step+maxNote), map[string]bool{}
-	var blobs, knex, sqlite, inbox, ownInbox bool
-	for offset := int64(0); ; offset += step {
-		n, err := memory.ReadAt(buffer, offset)
-		for _, library := range statefulLibraries {
-			if bytes.Contains(buffer[:n], []byte(library.trace)) {
-				refuse(library.name, library.advice)
+	found := traces{seen: map[string]bool{}}
+	var searches errgroup.Group
+	lanes := min(runtime.GOMAXPROCS(0), mostSearches)
+	for lane := range lanes {
+		searches.Go(func() error {
+			buffer := make([]byte, searchStep+maxNote)
+			for step := lane; ; step += lanes {
+				n, err := memory.ReadAt(buffer, int64(step)*searchStep)
+				if found.search(buffer[:n]); err == io.EOF {
+					return nil
+				} else if err != nil {
+					return err
+				}
 			}
+		})
+	}
+	err := searches.Wait()
+	found.judge(warn, refuse)
+	return err
+}
+
+// traces is what searches of a snapshot's memory have found.
+type traces struct {
+	mu     sync.Mutex
+	seen   map[string]bool // texts, and threadRng and inboxTrace for what is found otherwise
+	stocks []string        // the files that drew in bulk
+}
+
+const (
+	inboxTrace, ownInboxTrace = "_INBOX.", notePrefix + "renews\x00nats"
+	blobTrace, upperBlobTrace = "randomblob(", "RANDOMBLOB("
+	knexTrace, sqliteTrace    = "/knex/lib/", "sqlite_master"
+)
+
+func (t *traces) search(memory []byte) {
+	hasNotes := bytes.Contains(memory, []byte(notePrefix)) // which spares most of it a search for each
+	has := func(trace string) bool {
+		return (hasNotes || !strings.HasPrefix(trace, notePrefix)) && bytes.Contains(memory, []byte(trace))
+	}
+	seen := map[string]bool{threadRng: hasThreadRng(memory), inboxTrace: has(inboxTrace) && natsInbox.Match(memory)}
+	for _, trace := range []string{ownInboxTrace, blobTrace, upperBlobTrace, knexTrace, sqliteTrace} {
+		seen[trace] = has(trace)
+	}
+	for _, library := range statefulLibraries {
+		seen[library.trace] = has(library.trace)
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for trace, found := range seen {
+		t.seen[trace] = t.seen[trace] || found
+	}
+	if !hasNotes {
+		return
+	}
+	for _, rest := range bytes.Split(memory, []byte(stockMark))[1:] {
+		note := stockNote.FindSubmatch(rest[:min(len(rest), maxNote)])
+		if note != nil && len(t.stocks) < maxStocks && !slices.Contains(t.stocks, string(note[1])) {
+			t.stocks = append(t.stocks, string(note[1]))
 		}
-		if hasThreadRng(buffer[:n]) {
-			refuse(threadRng, "Rust's crate rand has drawn from it before the checkpoint; take ids and tokens from OsRng or getrandom")
+	}
+}
+
+func (t *traces) judge(warn func(string), refuse func(name, advice string)) {
+	for _, library := range statefulLibraries {
+		if t.seen[library.trace] {
+			refuse(library.name, library.advice)
 		}
-		has := func(trace string) bool { return bytes.Contains(buffer[:n], []byte(trace)) }
-		blobs, knex, sqlite = blobs || has("randomblob(") || has("RANDOMBLOB("), knex || has("/knex/lib/"), sqlite || has("sqlite_master")
-		inbox, ownInbox = inbox || has("_INBOX.") && natsInbox.Match(buffer[:n]), ownInbox || has("forktree\x00renews\x00nats")
-		for _, rest := range bytes.Split(buffer[:n], []byte(stockMark))[1:] {
-			if note := stockNote.FindSubmatch(rest[:min(len(rest), maxNote)]); note != nil && len(stocks) < maxStocks {
-				stocks[string(note[1])] = true
-				warn(fmt.Sprintf("%s drew random bytes in bulk before the snapshot, as a bundled or unknown version of nanoid or uuid does. If it makes ids from those that are left, "+
-					"every clone starts with the same; use crypto.randomUUID, or have it make none while the server starts and warms up", note[1]))
-			}
-		}
-		if err == io.EOF {
-			if inbox && !ownInbox {
-				refuse("nats-inbox", inboxAdvice)
-			}
-			if blobs && (sqlite || !knex) { // knex has that SQL whatever its database is
-				warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")
-			}
-			return nil
-		} else if err != nil {
-			return err
-		}
+	}
+	if t.seen[threadRng] {
+		refuse(threadRng, "Rust's crate rand has drawn from it before the checkpoint; take ids and tokens from OsRng or getrandom")
+	}
+	if t.seen[inboxTrace] && !t.seen[ownInboxTrace] {
+		refuse("nats-inbox", inboxAdvice)
+	}
+	for _, file := range t.stocks {
+		warn(fmt.Sprintf("%s drew random bytes in bulk before the snapshot, as a bundled or unknown version of nanoid or uuid does. If it makes ids from those that are left, "+
+			"every clone starts with the same; use crypto.randomUUID, or have it make none while the server starts and warms up", file))
+	}
+	if (t.seen[blobTrace] || t.seen[upperBlobTrace]) && (t.seen[sqliteTrace] || !t.seen[knexTrace]) { // knex has that SQL whatever its database is
+		warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")
 	}
 }
