@@ -33,6 +33,7 @@ type account struct {
 	stream
 	budget  *Budget
 	fixed   int64                  // bytes, for the connection itself
+	spared  int64                  // bytes that fixed may grow by at any time
 	sockets int64                  // 1, or 0 for one of the requests on a connection in HTTP/2
 	ready   func(event int16) bool // whether the socket can be read or written now
 
@@ -235,7 +236,7 @@ func (a *account) lend() (bytes int64) {
 	a.awaitNothing()
 	a.mu.Lock()
 	a.lent, a.beforeLent = true, a.held
-	bytes = a.held
+	bytes = a.held + a.spared
 	a.mu.Unlock()
 	a.hold(0)
 	return bytes
@@ -247,6 +248,15 @@ func (a *account) addFixed(bytes int64) {
 	defer a.mu.Unlock()
 	a.fixed += bytes
 	a.beforeLent += bytes
+}
+
+// spare takes bytes off what the connection is charged, for as long as it has not needed them. With 0 it puts them back.
+func (a *account) spare(bytes int64) {
+	a.mu.Lock()
+	more := a.spared - bytes
+	a.spared = bytes
+	a.mu.Unlock()
+	a.addFixed(more)
 }
 
 func (a *account) reclaim() {
@@ -321,22 +331,40 @@ func (a *account) hold(bytes int64) bool {
 		a.mu.Unlock()
 		return false
 	}
-	more := a.fixed + bytes - a.held
-	if a.lent {
-		more = -a.held
-	}
-	a.held += more
-	if own := a.sockets * min(a.held, a.fixed); own != a.ofConnection {
-		a.budget.ofConnections.Add(own - a.ofConnection)
-		a.ofConnection = own
-	}
-	a.budget.addTo(a.owner, more, 0)
+	grew := a.setHeld(bytes)
 	if a.credit > 0 { // it will not be shed, so it gets none of the overdraft
 		bytes = max(bytes, smallRequest+1)
 	}
 	a.mu.Unlock()
 	b := a.budget
-	b.add(more)
+	if grew {
+		b.shedIfOver()
+	}
 	short := b.used() > b.limit.Load() || bytes > smallRequest && b.tight()
 	return b.admits(bytes) && !(short && a.isOverShare())
+}
+
+// carry is hold, for bytes that are taken whatever the budget says. It leaves shedding to the next hold.
+func (a *account) carry(bytes func() int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.shed {
+		a.setHeld(bytes())
+	}
+}
+
+// setHeld is called with mu held.
+func (a *account) setHeld(bytes int64) (grew bool) {
+	more := a.fixed + bytes - a.held
+	if a.lent {
+		more = -a.held
+	}
+	a.held += more
+	a.budget.held.Add(more)
+	a.budget.addTo(a.owner, more, 0)
+	if own := a.sockets * min(a.held, a.fixed); own != a.ofConnection {
+		a.budget.ofConnections.Add(own - a.ofConnection)
+		a.ofConnection = own
+	}
+	return more > 0
 }

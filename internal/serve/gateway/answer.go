@@ -56,17 +56,18 @@ func (x *Exchange) endAnswer(r abi.Response, trailer []abi.Field) {
 
 // write sends the head and a body, of which it copies only what goes with the head.
 func (x *Exchange) write(body []byte) error {
-	first := min(len(body), keptBuffer/2)
-	x.out = append(x.out, body[:first]...)
+	first := 0
+	if x.h2 == nil {
+		first = min(len(body), keptBuffer/2)
+		x.out = append(x.out, body[:first]...)
+	}
 	x.account.awaitClient(writeTimeout)
 	if len(body) > smallRequest {
 		x.account.beginTransfer(readingCredit, readingCredit) // at first the kernel's buffers hide whether it reads
 	}
 	x.hold(cap(body))
 	_, err := x.conn.Write(x.out)
-	if err != nil {
-		x.out = nil // net/http may still be sending from it
-	} else if first < len(body) {
+	if err == nil && first < len(body) {
 		_, err = x.conn.Write(body[first:])
 	}
 	return err
@@ -75,28 +76,8 @@ func (x *Exchange) write(body []byte) error {
 // beginHead puts the platform's own fields after the response's. Of those
 // it drops any that HTTP forbids, or that do not pass through.
 func (x *Exchange) beginHead(r abi.Response, own []abi.Field) {
-	x.out = x.out[:0]
-	if x.h2 == nil {
-		x.out = strconv.AppendInt(append(x.out, "HTTP/1.1 "...), int64(r.Status), 10)
-		x.out = append(append(append(x.out, ' '), http.StatusText(r.Status)...), "\r\n"...)
-	}
-	typed, dated := false, false
-	var named hop.Named
-	for _, field := range r.Header {
-		named.Note(field.Name, field.Value)
-	}
-	for _, field := range r.Header {
-		value, valid := oneLine(field.Value)
-		if !valid || !httpguts.ValidHeaderFieldName(field.Name) || !passesThrough(field.Name) || named.Has(field.Name) {
-			continue
-		}
-		isType := strings.EqualFold(field.Name, "Content-Type")
-		if !isType || value != "" { // an empty type only says not to guess one
-			x.addField(field.Name, value)
-		}
-		dated = dated || strings.EqualFold(field.Name, "Date")
-		typed = typed || isType || strings.EqualFold(field.Name, "Content-Encoding") // encoded bytes say nothing of the type
-	}
+	x.addStatus(r.Status)
+	typed, dated := x.addFunctionsFields(r.Header)
 	for _, field := range own {
 		x.addField(field.Name, field.Value)
 	}
@@ -108,9 +89,52 @@ func (x *Exchange) beginHead(r abi.Response, own []abi.Field) {
 	}
 }
 
+// sendInterim sends a head of status 1xx, before the answer's. HTTP/1.0 has none.
+func (x *Exchange) sendInterim(status int, fields []abi.Field) (err error) {
+	x.addStatus(status)
+	x.addFunctionsFields(fields)
+	if x.h2 != nil {
+		_, err = x.h2.Write(nil)
+	} else if x.request.Header.IsHTTP11() {
+		_, err = x.conn.Write(append(x.out, "\r\n"...))
+	}
+	return err
+}
+
+// addStatus begins a head.
+func (x *Exchange) addStatus(status int) {
+	if x.out = x.out[:0]; x.h2 != nil {
+		x.h2.beginHead(status)
+		return
+	}
+	x.out = strconv.AppendInt(append(x.out, "HTTP/1.1 "...), int64(status), 10)
+	x.out = append(append(append(x.out, ' '), http.StatusText(status)...), "\r\n"...)
+}
+
+func (x *Exchange) addFunctionsFields(fields []abi.Field) (typed, dated bool) {
+	var named hop.Named
+	for _, field := range fields {
+		named.Note(field.Name, field.Value)
+	}
+	for _, field := range fields {
+		field.Name = strings.TrimRight(field.Name, " \t") // as RFC 9112, section 5.1, asks of a proxy
+		value, valid := oneLine(field.Value)
+		if !valid || !httpguts.ValidHeaderFieldName(field.Name) || !passesThrough(field.Name) || named.Has(field.Name) {
+			continue
+		}
+		isType := strings.EqualFold(field.Name, "Content-Type")
+		if !isType || value != "" { // an empty type only says not to guess one
+			x.addField(field.Name, value)
+		}
+		dated = dated || strings.EqualFold(field.Name, "Date")
+		typed = typed || isType || strings.EqualFold(field.Name, "Content-Encoding") // encoded bytes say nothing of the type
+	}
+	return typed, dated
+}
+
 func (x *Exchange) addField(name, value string) {
 	if x.h2 != nil {
-		x.h2.w.Header().Add(name, value)
+		addTo(x.h2.head, name, value)
 	} else {
 		x.out = appendField(x.out, name, value)
 	}
@@ -121,7 +145,9 @@ func (x *Exchange) endHead(status int) {
 	x.answering = true
 	x.last = x.last || x.draining.Load() || x.account.wasShed()
 	if x.h2 != nil {
-		x.h2.writeHeader(status)
+		if x.last { // before the answer, on which the client may send its next request
+			x.h2.conn.goAway()
+		}
 		return
 	}
 	x.last = x.last || x.bodyUnread && !x.upload.isWhole()
@@ -252,6 +278,7 @@ func (w *pieceWriter) writePiece(piece []byte) error {
 		return w.write(piece)
 	}
 	buffer := pieceBuffers.Get().(*[exchange.PieceBytes]byte)
+	defer pieceBuffers.Put(buffer)
 	for len(piece)+len(x.out) > 0 {
 		out := append(buffer[:0], x.out...)
 		size := min(len(piece), max(0, len(buffer)-len(out)-chunkOverhead))
@@ -265,7 +292,6 @@ func (w *pieceWriter) writePiece(piece []byte) error {
 			return err
 		}
 	}
-	pieceBuffers.Put(buffer) // after a failure, net/http may still be sending from it
 	return nil
 }
 

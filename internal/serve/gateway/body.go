@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"io"
+	"net/http"
 	"net/http/httputil"
 	"slices"
 	"strings"
@@ -76,8 +77,8 @@ func (x *Exchange) inviteBody() {
 	if x.length > smallRequest {
 		x.account.beginTransfer(0, sendingCredit)
 	}
-	if x.h2 == nil && x.request.MayContinue() {
-		_, _ = io.WriteString(x.conn, "HTTP/1.1 100 Continue\r\n\r\n") // if this fails, so does the read
+	if x.request.MayContinue() || x.h2 != nil && slices.ContainsFunc(x.h2.fields, isExpectation) {
+		_ = x.sendInterim(http.StatusContinue, nil) // if this fails, so does the read
 	}
 }
 
@@ -144,7 +145,7 @@ func (x *Exchange) readTrailer() (fields []abi.Field, err error) {
 		if _, err := x.in.Peek(1); err != io.EOF {
 			return nil, cmp.Or(err, errDoubtful)
 		}
-		return x.h2.trailer(), nil
+		return x.h2.trailerIn, nil
 	}
 	if !x.chunked() {
 		return nil, nil

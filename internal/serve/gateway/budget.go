@@ -77,7 +77,13 @@ func (b *Budget) allowBodies(size int64) { b.limit.Store(max(b.limit.Load(), b.b
 
 // add records bytes as held, or with a negative number as freed.
 func (b *Budget) add(bytes int64) {
-	if b.held.Add(bytes); bytes > 0 && b.used() > b.limit.Load() {
+	if b.held.Add(bytes); bytes > 0 {
+		b.shedIfOver()
+	}
+}
+
+func (b *Budget) shedIfOver() {
+	if b.used() > b.limit.Load() {
 		b.shed(b.maxConnections)
 	}
 }

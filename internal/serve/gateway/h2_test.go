@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -196,29 +195,6 @@ func TestGRPCClientUnderstandsProblems(t *testing.T) {
 			t.Errorf("%s became %v, with %v", p.code, got, trailer)
 		}
 	}
-}
-
-func TestCorkKeepsOrderAndLetsGoInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		c, large := &cork{to: near}, strings.Repeat("x", corkBytes)
-		go func() {
-			c.holders.Add(1)
-			fmt.Fprint(c, "head, ")
-			c.holders.Add(-1)
-			fmt.Fprint(c, "end")
-			c.holders.Add(1)
-			for _, text := range []string{"before", large, "never followed"} {
-				fmt.Fprint(c, text)
-			}
-		}()
-		for _, want := range []string{"head, end", "before", large, "never followed"} {
-			got := make([]byte, 2*corkBytes)
-			if n, _ := far.Read(got); string(got[:n]) != want {
-				t.Errorf("got %.20q, want %.20q", got[:n], want)
-			}
-		}
-	})
 }
 
 func TestRequestsOnOneConnectionCountAsOneDescriptor(t *testing.T) {

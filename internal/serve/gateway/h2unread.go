@@ -2,11 +2,8 @@ package gateway
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 const (
@@ -19,46 +16,40 @@ const (
 // h2Unread tells for how long a client may still be reading, which buffers and proxies hide. A ping follows an answer's
 // end in the same write, so that even a client that reads only while it waits for an answer says that it has it all.
 type h2Unread struct {
-	mu              sync.Mutex
-	frames          frameScanner
-	written, pinged uint64 // bytes; a ping carries the first
-	ended, inHeader bool   // the last of a stream's frames has ended it; a CONTINUATION must follow
-	readBy          time.Time
+	mu                         sync.Mutex
+	written, pinged, confirmed uint64 // bytes; a ping carries the first
+	readBy                     time.Time
 }
 
-// wrote takes what net/http writes, and returns what is to be sent.
-func (u *h2Unread) wrote(p []byte) []byte {
+func (u *h2Unread) wrote(bytes int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.written += uint64(len(p))
-	u.readBy = time.Now().Add(min(max(0, time.Until(u.readBy))+timeToRead(uint64(len(p))), h2MostLinger))
-	u.frames.scan(p, func(f frameStart) {
-		switch f.kind() {
-		case http2.FrameData:
-			u.ended = f.has(http2.FlagDataEndStream)
-		case http2.FrameHeaders:
-			u.ended, u.inHeader = f.has(http2.FlagHeadersEndStream), !f.has(http2.FlagHeadersEndHeaders)
-		case http2.FrameContinuation:
-			u.inHeader = !f.has(http2.FlagContinuationEndHeaders)
-		}
-	})
-	if !u.ended || u.inHeader || !u.frames.isBetweenFrames() || u.written-u.pinged < h2PingEvery {
-		return p
-	}
-	u.pinged = u.written
-	head := [frameHeadBytes]byte{2: pingBytes, 3: byte(http2.FramePing)}
-	return slices.Concat(p, binary.BigEndian.AppendUint64(head[:], u.written))
+	u.written += uint64(bytes)
+	now := time.Now()
+	u.readBy = now.Add(min(max(0, u.readBy.Sub(now))+timeToRead(uint64(bytes)), h2MostLinger))
 }
 
-// heard takes one of the client's frames.
-func (u *h2Unread) heard(f frameStart) {
-	if f.kind() != http2.FramePing || !f.has(http2.FlagPingAck) || f.length() != pingBytes {
-		return
-	}
+// ping follows an answer's end, and returns the ping to send if one is due.
+func (u *h2Unread) ping() (data [8]byte, due bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	left := u.written - min(u.written, binary.BigEndian.Uint64(f.payload()))
-	u.readBy = time.Now().Add(min(time.Until(u.readBy), timeToRead(left)))
+	if due = u.written-u.pinged >= h2PingEvery; due {
+		u.pinged = u.written
+		binary.BigEndian.PutUint64(data[:], u.written)
+	}
+	return data, due
+}
+
+// confirm takes what a ping has brought back, and reports whether that is news.
+func (u *h2Unread) confirm(bytes uint64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if bytes > u.pinged || bytes < u.confirmed+h2PingEvery {
+		return false
+	}
+	u.confirmed = bytes
+	u.readBy = time.Now().Add(min(time.Until(u.readBy), timeToRead(u.written-bytes)))
+	return true
 }
 
 // patience is how long a client that keeps to steadyRate may need for what it has not confirmed.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"net"
-	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,7 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/sys/h2frames"
 )
+
+const h2FirstWindow = h2frames.FirstWindow
 
 // A write that is not ready is shed after 20 ms, and a busy node can be that late by itself.
 func TestAnswerInHTTP2CountsAsStalledOnlyIfItsClientHoldsItUp(t *testing.T) {
@@ -52,8 +54,8 @@ func TestAnswerInHTTP2WaitsWhileItsClientReadsOthers(t *testing.T) {
 			near, _ := net.Pipe()
 			began, x := time.Now(), &Exchange{}
 			x.account = newBudget(DefaultMemory).open(pipeStream{near}, nil, 0)
-			x.conn, x.out, x.h2 = x.account, []byte("answer"), &h2Request{conn: &h2Conn{}, r: &http.Request{}}
-			x.h2.conn.unread.readBy = began.Add(others)
+			x.conn, x.out, x.h2 = x.account, []byte("answer"), &h2Request{h2Stream: h2Stream{wire: &h2Wire{}}}
+			x.h2.wire.unread.readBy = began.Add(others)
 			x.in = bufio.NewReader(near)
 			err := x.writeInHTTP2(nil, nil)
 			if took := time.Since(began); err == nil || took < min(others, longestTurn) || took > others+writeTimeout {

@@ -38,9 +38,9 @@ const (
 // A Handler answers a request. If it does not, the client is hung up on.
 type Handler func(*Exchange)
 
-// A Server speaks HTTP/1 to clients, with one goroutine for each connection. HTTP/2 it leaves to net/http.
+// A Server speaks HTTP/1 and HTTP/2 to clients, with one goroutine for each connection.
 //
-// The parser is fasthttp's. Its server is not used, because that reads a body
+// HTTP/1's parser is fasthttp's. Its server is not used, because that reads a body
 // before the handler can refuse it. The reasons are in
 // journal/decisions/request-path.md.
 type Server struct {
@@ -51,6 +51,7 @@ type Server struct {
 	log        *slog.Logger
 	hangUps    *hangUpPoller
 	handshakes *handshakePacer
+	crew       *crew
 	budget     *Budget
 	draining   atomic.Bool
 	// finishing counts the answers in pieces, and the requests that go on after those, apart from their connections.
@@ -76,7 +77,8 @@ func NewServer(listener net.Listener, handler Handler, budget *Budget, log *slog
 		return nil, err
 	}
 	return &Server{
-		listener: listener, handler: handler, budget: budget, log: log, hangUps: hangUps, handshakes: handshakes, clients: map[*client]struct{}{},
+		listener: listener, handler: handler, budget: budget, log: log, hangUps: hangUps, handshakes: handshakes,
+		crew: newCrew(log), clients: map[*client]struct{}{},
 	}, nil
 }
 
@@ -116,6 +118,7 @@ func (s *Server) Close() {
 	})
 	s.hangUps.close()
 	s.handshakes.close()
+	s.crew.dismiss()
 }
 
 func (s *Server) stop(each func(*client)) {

@@ -199,7 +199,7 @@ func (x *Exchange) endStream() {
 	x.endUpload()
 	x.hangUp.endRequest()
 	if x.h2 != nil {
-		x.h2.dropLongBody()
+		x.h2.dropBody()
 	}
 	if x.stream == nil {
 		return
@@ -317,7 +317,7 @@ func (f *Function) finishRequest(x *Exchange, status int, answer exchange.Body, 
 	if x.upload == nil {
 		return
 	}
-	// Package http ends an answer only with its request, so a client that has stopped sending must not be waited for long.
+	// In HTTP/2 an answer ends only with its request, so a client that has stopped sending must not be waited for long.
 	if x.h2 != nil && status >= http.StatusMultipleChoices {
 		x.upload.setPatience(lingerTime)
 	} else if x.h2 != nil {

@@ -108,8 +108,8 @@ func (s *Server) streamOf(raw stream, a *account) stream {
 	if s.tls == nil {
 		return raw
 	}
-	wire := &rationedStream{stream: raw, left: maxHandshakeBytes, payer: a}
-	return &secureStream{Conn: tls.Server(wire, s.tls), wire: wire}
+	wire := &rationedStream{stream: raw, left: maxHandshakeBytes, payer: a, shaking: true}
+	return &secureStream{Conn: tls.Server(wire, s.tls), wire: wire, crew: s.crew}
 }
 
 const (
@@ -118,6 +118,8 @@ const (
 	maxHandshakeBytes, usualHandshakeBytes = 16 << 10, 3 << 10
 	// maxRecordBytes is more than TLS must read to yield one byte, once it has shaken hands.
 	maxRecordBytes = 20 << 10
+	// After its handshake a connection is charged only smallTLSBytes, until TLS's buffer is seen to be over smallTLSBuffer.
+	smallTLSBytes, smallTLSBuffer = 12 << 10, 6 << 10
 )
 
 var errTooMuchTLS = errors.New("the client's TLS messages are longer than the node has room for")
@@ -126,8 +128,10 @@ var errTooMuchTLS = errors.New("the client's TLS messages are longer than the no
 // any time, and keeps many times its size for a hello.
 type rationedStream struct {
 	stream
-	left  int
-	payer *account // nil after the handshake
+	left    int
+	payer   *account
+	shaking bool // hands
+	large   bool // TLS has been seen to buffer much
 }
 
 func (r *rationedStream) Read(p []byte) (int, error) {
@@ -136,8 +140,13 @@ func (r *rationedStream) Read(p []byte) (int, error) {
 	}
 	n, err := r.stream.Read(p[:min(len(p), r.left)])
 	r.left -= n
-	if unusual := maxHandshakeBytes - r.left - usualHandshakeBytes; r.payer != nil && unusual > 0 && !r.payer.hold(int64(unusual*lobby.Inflation)) {
-		return 0, errTooMuchTLS
+	if unusual := maxHandshakeBytes - r.left - usualHandshakeBytes; r.shaking && unusual > 0 {
+		if r.large = true; !r.payer.hold(int64(unusual * lobby.Inflation)) {
+			return 0, errTooMuchTLS
+		}
+	} else if !r.shaking && !r.large && max(len(p), maxRecordBytes-r.left) > smallTLSBuffer {
+		r.large = true
+		r.payer.spare(0)
 	}
 	return n, err
 }
@@ -147,21 +156,40 @@ func (r *rationedStream) Read(p []byte) (int, error) {
 type secureStream struct {
 	*tls.Conn
 	wire     *rationedStream
+	crew     *crew
 	ahead    [1]byte
 	hasAhead bool
 }
 
 func (s *secureStream) Await() error {
-	if payer := s.wire.payer; payer != nil {
-		if err := s.Handshake(); err != nil {
+	if s.wire.shaking {
+		if err := s.shakeHands(); err != nil {
 			return err
 		}
-		s.wire.payer = nil
-		payer.hold(0)
 	}
 	_, err := io.ReadFull(s, s.ahead[:])
 	s.hasAhead = err == nil
 	return err
+}
+
+// shakeHands leaves the work to the crew, since it takes many times the stack that a connection needs afterwards.
+func (s *secureStream) shakeHands() error {
+	if err := s.wire.Await(); err != nil {
+		return err
+	}
+	done, err := make(chan struct{}), io.ErrUnexpectedEOF
+	s.crew.start(func() {
+		defer close(done)
+		err = s.Handshake()
+	})
+	if <-done; err != nil {
+		return err
+	}
+	if s.wire.shaking = false; !s.wire.large {
+		s.wire.payer.spare(tlsBytes - smallTLSBytes)
+	}
+	s.wire.payer.hold(0)
+	return nil
 }
 
 func (s *secureStream) Read(p []byte) (int, error) {

@@ -2,7 +2,6 @@ package h2c
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,12 +11,11 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/forktree/forktree/internal/sys/h2frames"
 )
 
 const (
-	// The protocol's defaults.
-	frameBytes, firstWindow, tableBytes = 16 << 10, 65535, 4096
-
 	// streamWindow is how far a server can get ahead of a slow client. connWindow is so wide that it never counts.
 	streamWindow, connWindow = 256 << 10, 1 << 30
 	maxHeaderBytes           = 64 << 10
@@ -38,8 +36,7 @@ type conn struct {
 	taken  uint32 // of connWindow; the reading goroutine's own
 
 	writing sync.Mutex // guards these, and the framer's writes; it is never taken with mu held
-	encoder *hpack.Encoder
-	block   bytes.Buffer
+	blocks  h2frames.BlockWriter
 
 	mu             sync.Mutex // guards the rest, and the stream
 	changed        sync.Cond
@@ -55,13 +52,10 @@ type conn struct {
 }
 
 func newConn(p *Pool, socket Socket) *conn {
+	const firstWindow = h2frames.FirstWindow
 	c := &conn{pool: p, socket: socket, nextID: 1, window: firstWindow, widest: firstWindow, streamWindow: firstWindow}
 	c.changed.L = &c.mu
-	c.framer = http2.NewFramer(socket, bufio.NewReaderSize(socket, 1<<10))
-	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), maxHeaderBytes
-	c.framer.SetMaxReadFrameSize(frameBytes)
-	c.encoder = hpack.NewEncoder(&c.block)
-	c.encoder.SetMaxDynamicTableSizeLimit(0) // which suits any server's settings
+	c.framer = h2frames.NewFramer(socket, bufio.NewReaderSize(socket, 1<<10), h2frames.NewDecoder(), maxHeaderBytes)
 	return c
 }
 
@@ -193,17 +187,9 @@ func (c *conn) acknowledge(frame http2.Frame) {
 
 // writeFields sends a head or a trailer.
 func (c *conn) writeFields(id uint32, fields []hpack.HeaderField, last bool) {
-	c.write(func() (err error) {
-		defer func() { c.block = bytes.Buffer{} }()
-		for _, f := range fields {
-			_ = c.encoder.WriteField(f) // a buffer takes anything
-		}
-		part := c.block.Next(frameBytes)
-		err = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: part, EndStream: last, EndHeaders: c.block.Len() == 0})
-		for err == nil && c.block.Len() > 0 {
-			part = c.block.Next(frameBytes)
-			err = c.framer.WriteContinuation(id, c.block.Len() == 0, part)
-		}
-		return err
-	})
+	block := h2frames.NewBlock()
+	for _, f := range fields {
+		block.Add(f.Name, f.Value)
+	}
+	c.write(func() error { return c.blocks.Write(c.framer, id, block, last) })
 }

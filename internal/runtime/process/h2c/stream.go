@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/forktree/forktree/internal/sys/h2frames"
 )
 
 var errInterrupted = errors.New("the request was given up")
@@ -101,7 +103,7 @@ func (s *Stream) reserve(wanted int, last bool) (size int, open bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for ; s.failure == nil; c.changed.Wait() {
-		if size = max(0, min(wanted, frameBytes, s.window, c.window)); size > 0 || wanted == 0 {
+		if size = max(0, min(wanted, h2frames.FrameBytes, s.window, c.window)); size > 0 || wanted == 0 {
 			s.window, c.window, s.sent = s.window-size, c.window-size, last && size == wanted
 			s.fed += size
 			return size, true
