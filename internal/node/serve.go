@@ -82,6 +82,7 @@ func (n *node) serve(stop context.Context) error {
 	front.TrustProxies(n.TrustedProxies)
 	if n.certificates != nil {
 		front.UseTLS(n.certificates)
+		front.ShareSessions(identity.TicketSecret(n.Token))
 	}
 	front.Serve()
 	defer front.Close()

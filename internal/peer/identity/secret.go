@@ -41,6 +41,9 @@ func (s Sealer) Open(name string, sealed []byte) ([]byte, error) {
 // PassKey signs the passes of rehearsals.
 func PassKey(joinToken string) []byte { return derive(joinToken, "rehearsal pass", 32) }
 
+// TicketSecret yields the keys of the gateways' TLS session tickets.
+func TicketSecret(joinToken string) []byte { return derive(joinToken, "session tickets", 32) }
+
 // StorageKey returns the key that wraps those of a cluster's stored snapshots.
 func StorageKey(joinToken string) [32]byte {
 	return [32]byte(derive(joinToken, "stored snapshots", 32))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"io"
 	"net/http"
-	"net/http/httputil"
 	"slices"
 	"strings"
 	"sync"
@@ -46,7 +45,7 @@ func (x *Exchange) readBody(limit int) *problem {
 		most, growth = limit+1, chunkedGrowth
 	}
 	if x.chunked() {
-		body = httputil.NewChunkedReader(x.in)
+		body = &chunkReader{in: x.in}
 	}
 	x.inviteBody()
 	var err error

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"io"
-	"net/http/httputil"
 	"os"
 	"slices"
 	"sync"
@@ -49,7 +48,7 @@ type arrival struct {
 func (x *Exchange) newUpload(from sender, limit int64) *upload {
 	u := &upload{x: x, from: from, in: x.in, left: x.length, allowed: limit, ended: make(chan struct{})}
 	if x.chunked() {
-		u.in = httputil.NewChunkedReader(x.in)
+		u.in = &chunkReader{in: x.in}
 	}
 	return u
 }
