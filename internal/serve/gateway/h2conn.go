@@ -110,6 +110,7 @@ func (h *h2Conn) end(code http2.ErrCode) bool {
 		return false
 	}
 	h.leaving, h.over = true, true
+	h.wire.unread.forget()
 	h.awaitRequest()
 	h.wire.failStreams(io.ErrClosedPipe)
 	h.wire.goAway(h.lastTaken, code)

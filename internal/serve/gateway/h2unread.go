@@ -52,6 +52,13 @@ func (u *h2Unread) confirm(bytes uint64) bool {
 	return true
 }
 
+// forget is for a client that is not waited for.
+func (u *h2Unread) forget() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.readBy = time.Now()
+}
+
 // patience is how long a client that keeps to steadyRate may need for what it has not confirmed.
 func (u *h2Unread) patience() time.Duration {
 	u.mu.Lock()
