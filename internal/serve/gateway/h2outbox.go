@@ -107,7 +107,7 @@ func (w *h2Wire) finish() {
 // flush writes until nothing waits. After a failure it closes the socket, so that its reader ends the connection.
 func (w *h2Wire) flush() {
 	w.mu.Lock()
-	if len(w.streams) > 0 && w.hasRoom() { // answers that are about to be ready can share the write
+	if len(w.streams) > 1 && w.hasRoom() { // answers that are about to be ready can share the write
 		w.mu.Unlock()
 		runtime.Gosched()
 		w.mu.Lock()

@@ -83,7 +83,14 @@ func NewServer(listener net.Listener, handler Handler, budget *Budget, log *slog
 }
 
 // Serve begins to accept clients, until Drain or Close.
-func (s *Server) Serve() { s.serving.Go(s.accept) }
+func (s *Server) Serve() {
+	if tcp, ok := s.listener.(*net.TCPListener); ok {
+		if raw, err := rawio.TakeOver(tcp); err == nil { // otherwise it only costs more
+			s.listener = raw
+		}
+	}
+	s.serving.Go(s.accept)
+}
 
 // Drain takes no more connections, and waits for the requests in progress.
 func (s *Server) Drain(ctx context.Context) {
@@ -137,6 +144,7 @@ type client struct {
 	server  *Server
 	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
 	used    bool           // it has carried a request in HTTP/1
+	watched uint64         // its id at the hangUpPoller, once it is used
 	unkept  bool           // it ends with its first answer, for want of room
 	preface []byte         // if it has turned out to speak HTTP/2, all that was read until then
 
@@ -147,7 +155,7 @@ type client struct {
 
 func (s *Server) newClient(socket rawio.Socket) *client {
 	if raw, err := socket.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
+		raw.Control(func(fd uintptr) { _ = rawio.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 	}
 	fixed := int64(connectionBytes)
 	if s.tls != nil {
@@ -188,17 +196,12 @@ func (c *client) serve() {
 		if bug := recover(); bug != nil {
 			panics.Report(c.server.log, "a client's connection", bug)
 		}
+		c.server.hangUps.forget(c.watched)
 		c.close()
 		c.server.mu.Lock()
 		defer c.server.mu.Unlock()
 		delete(c.server.clients, c)
 	}()
-	id, err := c.server.hangUps.watch(c.socket, c.hangUp)
-	defer c.server.hangUps.forget(id)
-	if err != nil {
-		c.server.log.Warn("the gateway cannot watch a connection", "err", err)
-		return
-	}
 	for uses := 0; ; uses++ {
 		if err := c.await(uses); err != nil {
 			if uses == 0 && errors.Is(err, os.ErrDeadlineExceeded) && !c.server.draining.Load() && !c.account.wasShed() {
@@ -282,10 +285,9 @@ func (c *client) serveArrived() (open, answered bool) {
 			c.preface = bytes.Clone(arrived)
 			return false, false
 		}
-		if !x.last && !c.used && c.owner != nil && c.server.budget.crowded() {
-			x.last, c.unkept = true, true
+		if !c.used && !c.beginHTTP1(x) {
+			return false, false
 		}
-		c.used = true
 		if errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return false, false
 		}
@@ -297,6 +299,17 @@ func (c *client) serveArrived() (open, answered bool) {
 			return !x.last, x.last
 		}
 	}
+}
+
+// beginHTTP1 follows a connection's first header, and reports whether to go on. In HTTP/2 a reader is always there to see a hang-up.
+func (c *client) beginHTTP1(x *Exchange) bool {
+	c.used, c.unkept = true, !x.last && c.owner != nil && c.server.budget.crowded()
+	x.last = x.last || c.unkept
+	var err error
+	if c.watched, err = c.server.hangUps.watch(c.socket, c.hangUp); err != nil && !errors.Is(err, net.ErrClosed) {
+		c.server.log.Warn("the gateway cannot watch a connection", "err", err)
+	}
+	return err == nil
 }
 
 func (c *client) linger() {

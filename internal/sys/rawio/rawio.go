@@ -46,7 +46,7 @@ func call(number, fd uintptr, p []byte, flags int) (int, error) {
 	return int(n), nil
 }
 
-// A Socket is a *net.TCPConn or a *net.UnixConn.
+// A Socket is a *net.TCPConn, a *net.UnixConn, or what a Listener accepts.
 type Socket interface {
 	net.Conn
 	syscall.Conn
