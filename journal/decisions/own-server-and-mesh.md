@@ -32,6 +32,8 @@ Neither replacement was built beyond these benchmarks, which stay in the tree. y
 
 ## HTTP/2 from clients is net/http's
 
+**Superseded** by [one-http2](one-http2.md).
+
 Our server reads the PROXY header, shakes hands and sees the preface, and then gives net/http the connection as one in the clear. Each request has an account of
 its own, for which the stream stands in for a socket, so the rules for stalled clients are written once.
 
