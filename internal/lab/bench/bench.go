@@ -73,6 +73,7 @@ type run struct {
 	cpu      host.CPUMeter
 	bare     map[string]int64 // the bytes that each node held before the first deploy
 
+	generators []generator
 	deployer   *Deployer
 	publishers [][]string         // of each function's first deploy
 	intakes    map[string]*Intake // by node; only fireEvents adds to them during the run
@@ -152,19 +153,20 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 	defer cancel()
 
 	r.console.step("opening the load generator's connections")
-	generator, err := r.launchGenerator(ctx)
-	if err != nil {
+	defer r.killGenerators()
+	if err := r.launchGenerators(ctx); err != nil {
 		return nil, nil, err
 	}
-	defer generator.Kill()
 	samples := r.baseline(ctx)
 	for _, s := range r.switches {
 		s.Running.Store(1)
 	}
 	const headStart = 100 * time.Millisecond
 	r.zero = time.Now().Add(headStart)
-	if err := generator.Begin(r.zero); err != nil {
-		return nil, nil, fmt.Errorf("start the load: %w", err)
+	for _, g := range r.generators {
+		if err := g.Begin(r.zero); err != nil {
+			return nil, nil, fmt.Errorf("start the load: %w", err)
+		}
 	}
 	r.console.step("offering the load for %v", r.Scenario.Duration())
 	r.tasks.Go(func() { r.sampleLinks(ctx, samples) })
@@ -181,26 +183,12 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 		r.tasks.Go(func() { r.handOver(ctx, f) })
 	}
 
-	summary, err := generator.Wait(r.showProgress)
+	summary, err := r.awaitGenerators()
 	if err != nil {
 		return nil, nil, err
 	}
 	r.settle(ctx)
 	return summary, samples, nil
-}
-
-func (r *run) launchGenerator(ctx context.Context) (*load.Process, error) {
-	job := load.Job{Scenario: r.Scenario, Gateways: map[string]string{}, RecordPath: r.recordPath(), NameBuyers: r.office.Audits()}
-	for _, n := range r.cluster.Nodes {
-		job.Gateways[n.Name] = n.GatewayURL()
-	}
-	cmd := load.Command(ctx, r.Binary)
-	generator, err := load.Launch(cmd, job)
-	if err != nil {
-		return nil, err
-	}
-	r.cpu.Generator = cmd.Process.Pid
-	return generator, nil
 }
 
 // awaited starts a task that the run does not end without, unless time runs out.

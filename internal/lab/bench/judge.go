@@ -81,12 +81,15 @@ func (r *run) verdict(ctx context.Context) (check.Verdict, error) {
 	for _, f := range r.Scenario.Functions {
 		r.judge.Executions(f.Name, int64(r.totals(f.Name).executed))
 	}
-	for record, err := range load.Records(r.recordPath()) {
-		if err != nil {
-			return check.Verdict{}, fmt.Errorf("read the load generator's record: %w", err)
+	for _, g := range r.generators {
+		for record, err := range load.Records(g.job.RecordPath) {
+			if err != nil {
+				return check.Verdict{}, fmt.Errorf("read the load generator's record: %w", err)
+			}
+			r.judge.Record(r.zero, record)
+			record.Buyer += g.job.FirstBuyer
+			r.office.Attempt(record)
 		}
-		r.judge.Record(r.zero, record)
-		r.office.Attempt(record)
 	}
 	return check.Judge(r.judge.finish()), ctx.Err()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
+	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/peer/linkmodel"
@@ -114,6 +115,13 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	config.Args = append(config.Args, fencing...)
+	if r.Scenario.HasBrowsers() {
+		flags, err := load.BrowserFlags(r.scratch, "127.0.0.0/8")
+		if err != nil {
+			return err
+		}
+		config.Args = append(config.Args, flags...)
+	}
 	if r.cluster, err = local.Up(ctx, config); err != nil {
 		return err
 	}
@@ -173,8 +181,6 @@ func (r *run) customize(spec *local.NodeSpec) {
 }
 
 func (r *run) switchesPath(node string) string { return filepath.Join(r.scratch, node+".switches") }
-
-func (r *run) recordPath() string { return filepath.Join(r.scratch, "records") }
 
 func (r *run) shareDatabase(ctx context.Context) (err error) {
 	if r.office.Database != nil {

@@ -195,7 +195,11 @@ func (m *machine) setUp() error {
 			return err
 		}
 		m.near, m.summary.Node = m.nodeClient(m.Node), self.Name
-		m.process = &nodeProcess{binary: m.Binary, args: m.nodeArgs(), logPath: filepath.Join(m.Data, "node.log")}
+		clients, err := m.clientFlags()
+		if err != nil {
+			return err
+		}
+		m.process = &nodeProcess{binary: m.Binary, args: m.nodeArgs(clients), logPath: filepath.Join(m.Data, "node.log")}
 		watched.Nodes = []check.Node{{Name: self.Name, Site: self.Site, Dir: m.nodeDir(), Key: identity.StorageKey(string(token)), PID: m.process.pid}}
 	}
 	m.checker = check.Start(watched)
@@ -352,7 +356,7 @@ func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.cpu.Generator = cmd.Process.Pid
+	m.cpu.Generators = []int{cmd.Process.Pid}
 	if err := generator.Begin(m.zero); err != nil {
 		generator.Kill()
 		return nil, fmt.Errorf("start the load: %w", err)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/labnode"
+	"github.com/forktree/forktree/internal/lab/load"
 )
 
 // A nodeProcess is this machine's node, through its restarts.
@@ -27,8 +28,16 @@ type nodeProcess struct {
 func (m *machine) nodeDir() string      { return filepath.Join(m.Data, "node") }
 func (m *machine) switchesPath() string { return filepath.Join(m.Data, "switches") }
 
+// clientFlags say how the node tells its clients apart.
+func (m *machine) clientFlags() ([]string, error) {
+	if m.Scenario.HasBrowsers() {
+		return load.BrowserFlags(m.Data, "0.0.0.0/0", "::/0") // any machine's generator may stand for its balancer
+	}
+	return []string{"--client-header=Content-Type"}, nil // a machine's generator stands for many buyers, so none may be told from another
+}
+
 // nodeArgs tell the node nothing of traffic, events or seed.
-func (m *machine) nodeArgs() []string {
+func (m *machine) nodeArgs(clientFlags []string) []string {
 	l, self, fleet := m.Layout, m.Node, m.Scenario.Fleet
 	settings := labnode.Settings{Policy: m.Policy.Name, Switches: m.switchesPath(), ColdStart: map[string]time.Duration{}, CapLink: fleet.Slow.Count > 0}
 	for _, f := range m.Scenario.Functions {
@@ -46,9 +55,8 @@ func (m *machine) nodeArgs() []string {
 		"--data=" + m.nodeDir(), "--token-file=" + m.TokenFile, "--advertise=" + l.machine(self),
 		"--gateway-listen=" + l.listen(self, gatewayPort), "--control-listen=" + l.listen(self, controlPort),
 		"--peer-listen=" + l.listen(self, peerPort),
-		"--client-header=Content-Type", // a machine's generator stands for many buyers, so none may be told from another
 	}
-	args = slices.Concat(args, m.Policy.NodeFlags(fleet, m.Standby), m.fenceFlags())
+	args = slices.Concat(args, clientFlags, m.Policy.NodeFlags(fleet, m.Standby), m.fenceFlags())
 	voters := l.voters()
 	if len(voters) == 1 { // a fleet of two, whose disks last for one run
 		args = append(args, "--accept-lone-voter")

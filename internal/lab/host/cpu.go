@@ -19,11 +19,11 @@ const ticksPerSecond = 100
 // A CPUMeter adds up CPU time by kind of process. A process that is about to
 // die must be read first; it then keeps its last reading.
 type CPUMeter struct {
-	Generator int // its pid; set before the first Read
+	Generators []int // their pids; set before the first Read
 
 	mu        sync.Mutex
 	nodes     map[int]nodeTicks // by process group
-	generated int64
+	generated map[int]int64
 	strangers map[int]int // how often each other process has been looked at
 }
 
@@ -60,14 +60,18 @@ func (m *CPUMeter) Read(groups []int) CPUReading {
 		m.addMembers(fresh)
 	}
 	if m.nodes == nil {
-		m.nodes = map[int]nodeTicks{}
+		m.nodes, m.generated = map[int]nodeTicks{}, map[int]int64{}
 	}
 	maps.Copy(m.nodes, fresh)
-	if stat, ok := readProcess(m.Generator); ok {
-		m.generated = stat.own
+	var generated int64
+	for _, pid := range m.Generators {
+		if stat, ok := readProcess(pid); ok {
+			m.generated[pid] = stat.own
+		}
+		generated += m.generated[pid]
 	}
 	harness, _ := readProcess(os.Getpid())
-	reading := CPUReading{at: time.Now(), byGroup: maps.Clone(m.nodes), cores: readCores(), byKind: map[string]int64{"generator": m.generated, "harness": harness.own}}
+	reading := CPUReading{at: time.Now(), byGroup: maps.Clone(m.nodes), cores: readCores(), byKind: map[string]int64{"generator": generated, "harness": harness.own}}
 	for _, ticks := range m.nodes {
 		reading.byKind["nodes"] += ticks.node
 		reading.byKind["etcd"] += ticks.etcd

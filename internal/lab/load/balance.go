@@ -170,6 +170,10 @@ func (g *generator) route(b *buyer) {
 		g.fail(b, home, NoConnection, fmt.Sprintf("no node takes connections; %s: %v", home.name, home.lastError))
 		return
 	}
+	if b.browser != nil {
+		g.browse(b, n)
+		return
+	}
 	if last := len(n.idle) - 1; last >= 0 {
 		c := n.idle[last]
 		n.idle = n.idle[:last]
@@ -240,12 +244,18 @@ func (g *generator) tend(n *node, now time.Duration, refill, avoided int) {
 	for g.needsConnection(n) && g.dial(n, false) {
 	}
 	switch {
+	case n.health == healthy && g.browsers != nil:
+		if n.probes == 0 && n.open < n.want {
+			g.greet(n)
+		}
 	case n.health == healthy:
 		for n.probes < refill && n.open < n.want && n.health == healthy && g.open < g.job.MaxConnections && g.dial(n, true) {
 		}
 	case n.probes == 0 && now >= n.nextProbe:
 		n.nextProbe = now + max(probeEvery, time.Duration(avoided)*probeGap)
-		if last := len(n.idle) - 1; last >= 0 {
+		if g.browsers != nil {
+			g.greet(n)
+		} else if last := len(n.idle) - 1; last >= 0 {
 			c := n.idle[last]
 			n.idle = n.idle[:last]
 			g.send(c, nil)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/oracle"
@@ -25,6 +26,10 @@ type buyer struct {
 	behind  bool          // the generator sent one of its attempts over report.MaxLag late
 	moved   bool          // it has left the queue of a silent node
 	starved bool          // it waited because the generator was out of descriptors
+
+	browser    *browser // nil in a scenario with none
+	redials    int
+	redialedAt time.Duration
 }
 
 // request varies the quantity, so that an answer meant for another buyer is
@@ -192,13 +197,13 @@ func (g *generator) countError(r *Record) string {
 }
 
 // mayHaveMetOutage is true of a request that was sent and got no response, or that was open when a pause was to end.
-func (g *generator) mayHaveMetOutage(r *Record) bool {
-	if r.Transport != Answered {
-		return r.Sent != NotSent
+func (g *generator) mayHaveMetOutage(open scenario.Window, how Transport) bool {
+	if how != Answered {
+		return open.From != NotSent
 	}
 	return slices.ContainsFunc(g.job.Scenario.Events, func(e scenario.Event) bool {
 		resumed := e.At + e.For
-		return e.Do == scenario.Pause && e.For > 0 && r.Sent < resumed+report.Step && r.Done >= resumed
+		return e.Do == scenario.Pause && e.For > 0 && open.From < resumed+report.Step && open.To >= resumed
 	})
 }
 
@@ -217,6 +222,9 @@ func (g *generator) score(b *buyer, r *Record) {
 		f.retries = append(f.retries, b)
 		return
 	}
+	if b.browser != nil {
+		g.browsers.scored(b.browser)
+	}
 	latency := r.Done - b.Due
 	g.summary.Tally.Add(b.Function, b.Site, b.Due, latency, outcome)
 	if outcome == report.Good {
@@ -232,8 +240,12 @@ func (g *generator) score(b *buyer, r *Record) {
 	}
 	g.progress.Lost++
 	loss := report.Loss{Function: b.Function, Node: r.Node, Cause: cause, SentLate: b.behind}
-	if g.mayHaveMetOutage(r) {
-		loss.Open = scenario.Window{From: r.Sent, To: r.Done}
+	open := scenario.Window{From: r.Sent, To: r.Done}
+	if b.browser != nil && (r.Sent != NotSent || strings.HasPrefix(r.Why, errHandshake.Error())) {
+		open.From = r.Due // its handshake was at the node too
+	}
+	if g.mayHaveMetOutage(open, r.Transport) {
+		loss.Open = open
 	}
 	g.summary.Tally.AddLoss(b.Due, loss)
 }

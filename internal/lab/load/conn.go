@@ -127,7 +127,7 @@ func (g *generator) abandon(c *conn, how Transport, err error) {
 // connection that is in nobody's hands.
 func (g *generator) send(c *conn, b *buyer) {
 	if b != nil && g.now() >= g.end {
-		g.fail(b, c.node, NoConnection, "the run was over before it could be sent")
+		g.fail(b, c.node, NoConnection, errOver.Error())
 		b = nil
 	}
 	var request []byte
@@ -258,7 +258,10 @@ func (g *generator) answered(c *conn, resp *response, extraBytes int) {
 	}
 }
 
-var errNoAnswer = errors.New("no answer in time")
+var (
+	errNoAnswer = errors.New("no answer in time")
+	errOver     = errors.New("the run was over before it could be sent")
+)
 
 // expire gives up on whatever has waited too long. A node's time runs from the
 // sending, however late that was, since its silence counts as a broken promise.

@@ -1,4 +1,4 @@
-// Package load offers a scenario's traffic to real gateways over HTTP/1.1, in
+// Package load offers a scenario's traffic to real gateways, in
 // an open loop, and records what every request got back.
 //
 // It behaves like a site's load balancer: it avoids a node that refuses
@@ -12,7 +12,8 @@
 // are unanswered at once, and that then counts as the generator's own lag.
 //
 // A generator shares its machine with the system it measures, so it is one
-// thread around epoll, with its own small HTTP client. Measured runs start it
+// thread around epoll, with its own small HTTP/1.1 client. Only browsers use Go's
+// TLS and HTTP/2, with a goroutine for each request. Measured runs start it
 // as a process with Launch, in a fleet one on each machine with its own share.
 // Tests call Run, in their own process.
 package load

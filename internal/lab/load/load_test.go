@@ -48,6 +48,7 @@ type fleet struct {
 	servers map[string]*http.Server
 	// misbehave sees each request first, and returns true if it dealt with it.
 	misbehave func(node string, w http.ResponseWriter, r *http.Request) bool
+	wrap      func(net.Listener) net.Listener // if set, each server's
 
 	mu   sync.Mutex
 	seen int // checkouts that reached any server
@@ -85,6 +86,9 @@ func (f *fleet) serve(node, addr string) string {
 	if err != nil {
 		f.t.Error(err)
 		return addr
+	}
+	if f.wrap != nil {
+		listener = f.wrap(listener)
 	}
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if isCheckout(r) {

@@ -29,10 +29,6 @@ type message struct {
 // or {"error":...}. If the job has no start time, Main reads one from stdin
 // after it is ready, and stops early if stdin then closes.
 func Main(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
-	// With more threads or a tighter heap, the collector of this small, busy
-	// process would cost more than its requests do.
-	runtime.GOMAXPROCS(2)
-	debug.SetGCPercent(400)
 	out := json.NewEncoder(stdout)
 	summary, err := serve(ctx, json.NewDecoder(stdin), out)
 	if err != nil {
@@ -48,6 +44,14 @@ func serve(ctx context.Context, in *json.Decoder, out *json.Encoder) (*Summary, 
 		return nil, fmt.Errorf("read the job, as JSON, from standard input: %w", err)
 	}
 	job.ownProcess = true
+	// With more threads or a tighter heap, the collector of this small, busy process would
+	// cost more than its requests do. Browsers' handshakes need more cores, and a large heap.
+	if job.Scenario != nil && job.Scenario.HasBrowsers() {
+		debug.SetGCPercent(200)
+	} else {
+		runtime.GOMAXPROCS(2)
+		debug.SetGCPercent(400)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	start := func() (time.Time, error) {

@@ -51,6 +51,7 @@ type generator struct {
 	home   *node // of the job, or nil
 	heard  bool  // some node has answered
 
+	browsers      *browsers // if the scenario has any, they stand in for the poller
 	poller        *poller
 	conns         map[int32]*conn
 	open          int
@@ -128,11 +129,7 @@ func newGenerator(job Job) (*generator, error) {
 	if err := job.Share.Validate(job.Scenario.Fleet); err != nil {
 		return nil, err
 	}
-	var limit unix.Rlimit // the Go runtime has already raised it as far as it goes
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return nil, err
-	}
-	allowed := max(int(min(limit.Cur, 1<<17))-spareDescriptors, 1)
+	allowed := allowedConnections()
 	job.MaxConnections = min(cmp.Or(job.MaxConnections, allowed), allowed)
 	job.Patience = cmp.Or(job.Patience, scenario.Settle)
 
@@ -157,7 +154,27 @@ func newGenerator(job Job) (*generator, error) {
 		g.poller.close()
 		return nil, err
 	}
+	if job.Scenario.HasBrowsers() {
+		g.browsers = newBrowsers(job)
+	}
 	return g, nil
+}
+
+func allowedConnections() int {
+	limit := unix.Rlimit{Cur: 1024}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // the Go runtime has already raised it as far as it goes
+	return max(int(min(limit.Cur, 1<<17))-spareDescriptors, 1)
+}
+
+// ProcessesFor is how many generators must share a scenario's whole traffic, so that each has descriptors for its browsers.
+func ProcessesFor(s *scenario.Scenario) int {
+	var connections float64
+	for _, f := range s.Functions {
+		if habit := f.Traffic.Buyers; habit.Requests > 0 {
+			connections += f.Traffic.PeakRate() * (min(habit.Think, s.Duration()) + backlog).Seconds()
+		}
+	}
+	return 1 + int(connections/(0.75*float64(allowedConnections())))
 }
 
 func (g *generator) now() time.Duration { return time.Since(g.created) }
@@ -217,17 +234,7 @@ func (g *generator) awaitStart(ctx context.Context, start func() (time.Time, err
 // judges silence, so a stall of the generator's own is not blamed on a node.
 func (g *generator) until(ctx context.Context, done func() bool) error {
 	for !done() {
-		g.poller.wait(g.nextWake() - g.now())
-		now := g.now()
-		for more, left := true, len(g.conns); more && left >= 0; left -= len(g.poller.events) {
-			var events []unix.EpollEvent
-			events, more = g.poller.ready()
-			for _, e := range events {
-				if c := g.conns[e.Fd]; c != nil {
-					g.handle(c, e.Events)
-				}
-			}
-		}
+		now := g.listen()
 		g.dispatch(now)
 		if now >= g.nextTick {
 			if ctx.Err() != nil {
@@ -237,6 +244,26 @@ func (g *generator) until(ctx context.Context, done func() bool) error {
 		}
 	}
 	return nil
+}
+
+// listen sleeps until there is work, and takes in all that nodes had sent by the time that it returns.
+func (g *generator) listen() (now time.Duration) {
+	if g.browsers != nil {
+		g.browsers.wait(g.nextWake() - g.now())
+		return g.now()
+	}
+	g.poller.wait(g.nextWake() - g.now())
+	now = g.now()
+	for more, left := true, len(g.conns); more && left >= 0; left -= len(g.poller.events) {
+		var events []unix.EpollEvent
+		events, more = g.poller.ready()
+		for _, e := range events {
+			if c := g.conns[e.Fd]; c != nil {
+				g.handle(c, e.Events)
+			}
+		}
+	}
+	return now
 }
 
 func (g *generator) nextWake() time.Duration {
@@ -269,6 +296,9 @@ func (g *generator) dispatch(now time.Duration) {
 	for i := 0; i < maxBurst && g.next != nil && g.next.due <= now; i++ {
 		g.progress.Offered++
 		g.progress.Waiting++
+		if g.browsers != nil {
+			g.next.browser = g.browsers.choose(g.next.Arrival, g.functions[g.next.Function].Traffic.Buyers)
+		}
 		begin(g.next)
 		g.drawBuyer()
 	}
@@ -314,6 +344,9 @@ func (g *generator) reportProgress(now time.Duration) {
 
 // shutDown records whatever an interrupted run still had in flight.
 func (g *generator) shutDown() error {
+	if g.browsers != nil {
+		g.browsers.shutDown()
+	}
 	for _, c := range g.conns {
 		if g.close(c); c.buyer != nil {
 			g.fail(c.buyer, c.node, TimedOut, "the run was interrupted")

@@ -79,6 +79,8 @@ func (t *timeTable) whyBehind(node string) (reason, detail string) {
 		return moreWork, strings.Join(w.Roles, ", ")
 	case w.QueuedSeconds > max(leastQueuedShare*t.windowS(), starvedFactor*usual.QueuedSeconds):
 		return starved, "by its neighbours"
+	case w.QueuedSeconds > max(t.windowS(), starvedFactor*w.CPUSeconds):
+		return starved, "as most nodes were"
 	}
 	for _, f := range t.shown {
 		for _, h := range t.r.Functions[f.Name].copies() {

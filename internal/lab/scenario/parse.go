@@ -250,7 +250,7 @@ func parseFunction(v value, fleet Fleet) Function {
 }
 
 func parseTraffic(v value) Traffic {
-	v.mapping("rps", "key_skew", "site_skew", "hot_set_moves_at_s", "retry")
+	v.mapping("rps", "key_skew", "site_skew", "hot_set_moves_at_s", "retry", "buyers")
 	t := Traffic{
 		KeySkew:  v.key("key_skew").number(0, 0, maxSkew),
 		SiteSkew: v.key("site_skew").number(0, 0, maxSkew),
@@ -274,6 +274,12 @@ func parseTraffic(v value) Traffic {
 		t.Retry = Retry{
 			After: retry.key("after_ms").required().duration(time.Millisecond, 0, 0),
 			Max:   retry.key("max").required().integer(0, 0, 100),
+		}
+	}
+	if buyers := v.key("buyers").mapping("requests", "think_s"); buyers.present() {
+		t.Buyers = Buyers{
+			Requests: buyers.key("requests").required().integer(1, 1, 1_000_000),
+			Think:    buyers.key("think_s").duration(time.Second, 0, 0),
 		}
 	}
 	return t
