@@ -138,9 +138,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.mesh = mesh.New(mesh.Config{
 		Dial: n.dialer(mesh.Protocol), Note: n.loop.deliver, ClientOf: gateway.CallerOf, Log: n.Log,
-		Serve: func(ctx context.Context, from string, payload []byte) []byte {
-			return n.gateway.ServePeer(ctx, from, payload)
-		},
 		Exchange: func(ctx context.Context, from string, payload []byte, body mesh.Body) ([]byte, mesh.Body) {
 			return n.gateway.ExchangePeer(ctx, from, payload, body)
 		},

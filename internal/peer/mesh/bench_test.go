@@ -12,7 +12,7 @@ import (
 func BenchmarkCall(b *testing.B) {
 	for _, c := range []struct{ bytes, callers int }{{1 << 10, 1}, {1 << 10, 64}, {1 << 20, 1}} {
 		b.Run(fmt.Sprintf("%dKiB/%d callers", c.bytes>>10, c.callers), func(b *testing.B) {
-			server := New(Config{Note: func(string, []byte) {}, Serve: func(_ context.Context, _ string, payload []byte) []byte { return payload }})
+			server := New(Config{Note: func(string, []byte) {}, Exchange: whole(func(_ context.Context, _ string, payload []byte) []byte { return payload })})
 			defer server.Close()
 			m := connect(b, func(conn net.Conn) { server.Accept(conn, "caller") })
 			var peers interface { // as the gateway holds it, so that the parts escape

@@ -226,26 +226,6 @@ func TestOneClientsStreamsHoldUpAnothersForOnePiece(t *testing.T) {
 	}
 }
 
-type firstVersion struct{ net.Conn }
-
-func (firstVersion) Protocol() string { return "mesh/1" }
-
-func TestNodeOfTheFirstVersionGetsOnlyWholeMessages(t *testing.T) {
-	server := New(Config{
-		Note:     func(string, []byte) {},
-		Serve:    func(context.Context, string, []byte) []byte { return []byte("whole") },
-		Exchange: func(context.Context, string, []byte, Body) ([]byte, Body) { return nil, endless() },
-	})
-	defer server.Close()
-	old := connect(t, func(conn net.Conn) { server.Accept(firstVersion{conn}, "old") })
-	if reply, err := old.Call(t.Context(), "peer", time.Minute); string(reply) != "whole" {
-		t.Errorf("it got %q, %v", reply, err)
-	}
-	if _, _, err := server.Exchange(t.Context(), "old", time.Minute, endless()); err != ErrNotSent {
-		t.Errorf("a call to it with a body gave %v", err)
-	}
-}
-
 // FuzzConnection wants whatever a peer sends to leave nothing waiting once the connection has ended.
 func FuzzConnection(f *testing.F) {
 	opened := appendFrame(nil, kindCallWithBody, 1, []byte("head"))

@@ -16,12 +16,12 @@ import (
 // awaitingCancel serves each call until it is cancelled.
 func awaitingCancel(t *testing.T) (server *Mesh, began, ended chan struct{}) {
 	began, ended = make(chan struct{}, 1), make(chan struct{}, 1)
-	server = New(Config{Note: func(string, []byte) {}, Serve: func(ctx context.Context, _ string, payload []byte) []byte {
+	server = New(Config{Note: func(string, []byte) {}, Exchange: whole(func(ctx context.Context, _ string, payload []byte) []byte {
 		began <- struct{}{}
 		<-ctx.Done()
 		ended <- struct{}{}
 		return []byte("cancelled")
-	}})
+	})})
 	t.Cleanup(server.Close)
 	return server, began, ended
 }
@@ -78,12 +78,12 @@ func TestTheCallsOfASilentCallerAreCancelled(t *testing.T) {
 func TestAPanicCostsOneCall(t *testing.T) {
 	server := New(Config{
 		Note: func(string, []byte) { panic(panics.ErrOnPurpose) },
-		Serve: func(_ context.Context, _ string, payload []byte) []byte {
+		Exchange: whole(func(_ context.Context, _ string, payload []byte) []byte {
 			if len(payload) == 0 {
 				panic(panics.ErrOnPurpose)
 			}
 			return payload[:1:1]
-		},
+		}),
 	})
 	defer server.Close()
 	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })

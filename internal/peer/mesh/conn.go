@@ -35,8 +35,6 @@ type conn struct {
 	raw  net.Conn
 	node string
 	born time.Time
-	// wholeOnly says that the peer speaks version 1, which has no bodies.
-	wholeOnly bool
 
 	heard     atomic.Bool // since the watchdog's last look
 	heardAt   atomic.Int64
@@ -101,9 +99,8 @@ func newConn(m *Mesh, raw net.Conn, node string) *conn {
 	if socket, ok := raw.(interface{ KeepLittleUnsent() }); ok {
 		socket.KeepLittleUnsent()
 	}
-	negotiated, ok := raw.(interface{ Protocol() string })
 	return &conn{
-		mesh: m, raw: raw, node: node, born: time.Now(), wholeOnly: ok && negotiated.Protocol() != Protocol,
+		mesh: m, raw: raw, node: node, born: time.Now(),
 		calls: map[uint64]*call{}, serving: map[uint64]context.CancelFunc{},
 		senders: map[uint64]*sender{}, receivers: map[uint64]*receiver{},
 	}
@@ -231,11 +228,7 @@ func (c *conn) serve(ctx context.Context, call frame, body Body) {
 	}
 	k, payload, rest := kindFailed, []byte(nil), Body(nil)
 	c.contain(func() {
-		if config := &c.mesh.config; config.Exchange == nil || c.wholeOnly {
-			payload = config.Serve(ctx, c.node, call.payload)
-		} else {
-			payload, rest = config.Exchange(ctx, c.node, call.payload, body)
-		}
+		payload, rest = c.mesh.config.Exchange(ctx, c.node, call.payload, body)
 		k = kindReply
 	})
 	reply := newMessage(k, call.id, payload)
@@ -314,9 +307,6 @@ func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts
 	call := &call{message: message{kind: kindCall, parts: parts}, limit: c.age() + timeout, timeout: timeout}
 	var client uint64
 	if body != nil {
-		if c.wholeOnly {
-			return nil, nil, ErrNotSent
-		}
 		call.kind, client = kindCallWithBody, c.clientOf(bytes.Join(parts, nil))
 	}
 	call.ended.Add(1)

@@ -41,13 +41,13 @@ func newCrowd(t *testing.T) *crowd {
 	c := &crowd{large: make([]byte, 24<<20), notes: make(chan string, 1)}
 	rand.Read(c.large)
 	c.caller = New(Config{Note: func(_ string, payload []byte) { c.notes <- string(payload) }})
-	c.server = New(Config{Serve: func(_ context.Context, _ string, payload []byte) []byte {
+	c.server = New(Config{Exchange: whole(func(_ context.Context, _ string, payload []byte) []byte {
 		defer c.served.Add(1)
 		if string(payload) == "large" {
 			return c.large
 		}
 		return payload
-	}})
+	})})
 	t.Cleanup(c.caller.Close)
 	t.Cleanup(c.server.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -11,11 +11,11 @@ import (
 func TestDrainAnswersTheCallsThatItHasAndTurnsOthersAway(t *testing.T) {
 	const size = 1 << 20
 	began, finish := make(chan struct{}), make(chan struct{})
-	server := New(Config{Note: func(string, []byte) {}, Serve: func(context.Context, string, []byte) []byte {
+	server := New(Config{Note: func(string, []byte) {}, Exchange: whole(func(context.Context, string, []byte) []byte {
 		close(began)
 		<-finish
 		return make([]byte, size)
-	}})
+	})})
 	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })
 	go func() {
 		defer close(finish)

@@ -16,7 +16,7 @@ import (
 
 // overTCP returns a mesh that has had a call answered by "peer".
 func overTCP(t *testing.T) *Mesh {
-	caller, server := New(Config{}), New(Config{Serve: func(context.Context, string, []byte) []byte { return nil }})
+	caller, server := New(Config{}), New(Config{Exchange: whole(func(context.Context, string, []byte) []byte { return nil })})
 	t.Cleanup(caller.Close)
 	t.Cleanup(server.Close)
 	listener, err := transport.TCP{}.Listen("127.0.0.1:0")

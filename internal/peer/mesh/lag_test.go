@@ -22,11 +22,11 @@ func TestLagIsTheWaitOnTheWayAndNotTheWork(t *testing.T) {
 		near, far := net.Pipe()
 		out, back := &stallingConn{Conn: near}, &stallingConn{Conn: distantConn{far}}
 		var seen time.Duration
-		caller, server := New(Config{}), New(Config{Serve: func(ctx context.Context, _ string, _ []byte) []byte {
+		caller, server := New(Config{}), New(Config{Exchange: whole(func(ctx context.Context, _ string, _ []byte) []byte {
 			seen = LagOf(ctx)
 			time.Sleep(work)
 			return nil
-		}})
+		})})
 		defer time.Sleep(time.Minute)
 		defer caller.Close()
 		defer server.Close()

@@ -17,7 +17,7 @@ import (
 // BenchmarkAgainstHTTP2 reports the processor time of both ends for a call of 1 KiB each way, on one connection without TLS.
 func BenchmarkAgainstHTTP2(b *testing.B) {
 	payload := make([]byte, 1<<10)
-	own := New(Config{Note: func(string, []byte) {}, Serve: func(_ context.Context, _ string, payload []byte) []byte { return payload }})
+	own := New(Config{Note: func(string, []byte) {}, Exchange: whole(func(_ context.Context, _ string, payload []byte) []byte { return payload })})
 	defer own.Close()
 	m := connect(b, func(conn net.Conn) { own.Accept(conn, "caller") })
 

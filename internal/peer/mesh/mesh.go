@@ -45,15 +45,12 @@ type Config struct {
 	Dial func(ctx context.Context, node string) (net.Conn, error)
 	// Note must not block, and must not keep payload.
 	Note func(from string, payload []byte)
-	// Serve answers a call, on a goroutine of its own. The mesh keeps the reply.
-	// ctx ends if the caller's does, or if the caller gives up or is lost.
-	Serve func(ctx context.Context, from string, payload []byte) []byte
-	// Exchange, unless nil, takes the place of Serve for peers that know of bodies. Either body may be nil.
-	// The mesh closes both. Nothing of the call's is sent before its first Next.
+	// Exchange answers a call, on a goroutine of its own. The mesh keeps the reply. ctx ends if the caller's does, or if the caller
+	// gives up or is lost. Either body may be nil. The mesh closes both. Nothing of the call's is sent before its first Next.
 	Exchange func(ctx context.Context, from string, payload []byte, body Body) (reply []byte, rest Body)
 	// ClientOf tells whose a call is, so that large replies can take turns by client. It may be nil.
 	ClientOf func(payload []byte) uint64
-	// Log hears of a panic in Serve or Note. It may be nil.
+	// Log hears of a panic in Exchange or Note. It may be nil.
 	Log *slog.Logger
 }
 

@@ -45,8 +45,8 @@ func connect(t testing.TB, accept func(net.Conn)) *Mesh {
 func TestEachCallGetsItsOwnReply(t *testing.T) {
 	notes := make(chan string, 1)
 	server := New(Config{
-		Note:  func(_ string, payload []byte) { notes <- string(payload) },
-		Serve: func(_ context.Context, _ string, payload []byte) []byte { return bytes.ToUpper(payload) },
+		Note:     func(_ string, payload []byte) { notes <- string(payload) },
+		Exchange: whole(func(_ context.Context, _ string, payload []byte) []byte { return bytes.ToUpper(payload) }),
 	})
 	defer server.Close()
 	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })
@@ -66,10 +66,10 @@ func TestEachCallGetsItsOwnReply(t *testing.T) {
 }
 
 func TestASlowFunctionIsNotADeadNode(t *testing.T) {
-	server := New(Config{Note: func(string, []byte) {}, Serve: func(context.Context, string, []byte) []byte {
+	server := New(Config{Note: func(string, []byte) {}, Exchange: whole(func(context.Context, string, []byte) []byte {
 		time.Sleep(deadAfter + time.Second)
 		return nil
-	}})
+	})})
 	defer server.Close()
 	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })
 	if _, err := m.Call(t.Context(), "peer", time.Minute); err != nil {
@@ -154,4 +154,11 @@ func FuzzFrame(f *testing.F) {
 			_, err = r.next()
 		}
 	})
+}
+
+// whole makes a Config.Exchange of a function that knows no bodies.
+func whole(serve func(context.Context, string, []byte) []byte) func(context.Context, string, []byte, Body) ([]byte, Body) {
+	return func(ctx context.Context, from string, payload []byte, _ Body) ([]byte, Body) {
+		return serve(ctx, from, payload), nil
+	}
 }

@@ -25,7 +25,7 @@ func TestStarvedPeerIsNotTakenForDead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		starved := &stallingConn{Conn: far}
-		caller, server := New(Config{}), New(Config{Serve: func(context.Context, string, []byte) []byte { return nil }})
+		caller, server := New(Config{}), New(Config{Exchange: whole(func(context.Context, string, []byte) []byte { return nil })})
 		defer time.Sleep(time.Minute)
 		defer caller.Close()
 		defer server.Close()

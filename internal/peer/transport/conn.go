@@ -47,14 +47,12 @@ func handshake(ctx context.Context, secure *tls.Conn, w *wire, dialled bool) (*C
 	}
 	c := &Conn{Conn: secure, wire: w, negotiated: state.NegotiatedProtocol}
 	if err == nil && c.negotiated == Pages {
+		widenSendBuffer(w.Conn)
 		err = c.startRecords(state, dialled)
 	}
 	if err != nil {
 		w.Close()
 		return nil, err
-	}
-	if currentName(c.negotiated) == Pages {
-		widenSendBuffer(w.Conn)
 	}
 	w.heard.Store(false)
 	c.peer = identity.PeerName(state)

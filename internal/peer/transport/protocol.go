@@ -9,16 +9,13 @@ import (
 	"strings"
 )
 
-// A protocol's name ends in its version, as in "mesh/1". A change that a peer could misread makes a new
+// A protocol's name ends in its version, as in "mesh/2". A change that a peer could misread makes a new
 // version, and a node handles the former one too for as long as it admits nodes that need it.
-// Releases up to 0.2 leave the version out, which means 1.
+// Releases up to 0.2 leave the version out, which means 1. That lets a node learn of one that still runs, and refuse to start beside it.
 const firstVersion = "/1"
 
 // Mesh is the protocol of package mesh.
 const Mesh = "mesh/2"
-
-// formerNames are the versions that nodes of 0.2 speak, by the protocols whose handlers serve them too.
-var formerNames = map[string]string{Pages: pagesInTLS, Mesh: "mesh/1"}
 
 // noApplicationProtocol is TLS's answer to a client that offers none of the server's protocols.
 const noApplicationProtocol = tls.AlertError(120)
@@ -34,26 +31,10 @@ func withVersion(name string) string {
 	return name + firstVersion
 }
 
-// currentName returns the protocol whose handler serves a negotiated name.
-func currentName(negotiated string) string {
-	name := withVersion(negotiated)
-	for current, former := range formerNames {
-		if name == former {
-			return current
-		}
-	}
-	return name
-}
-
 // namesOf returns what to offer in a handshake, the preferred names first.
 func namesOf(protocols ...string) []string {
 	names := slices.Clone(protocols)
 	for _, protocol := range protocols {
-		if former, ok := formerNames[protocol]; ok {
-			names = append(names, former)
-		}
-	}
-	for _, protocol := range names {
 		if bare, ok := strings.CutSuffix(protocol, firstVersion); ok {
 			names = append(names, bare)
 		}
@@ -67,6 +48,3 @@ func explainRefusal(err error) error {
 	}
 	return err
 }
-
-// Protocol returns the name that the two nodes agreed on, with its version.
-func (c *Conn) Protocol() string { return withVersion(c.negotiated) }

@@ -3,14 +3,11 @@ package transport
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"io"
 	"slices"
 	"testing"
 	"testing/iotest"
-
-	"github.com/forktree/forktree/internal/peer/identity"
 )
 
 // capture returns the bytes that the accepting end would put on the network for each part,
@@ -87,38 +84,4 @@ func TestPartOfARecordIsASignOfLife(t *testing.T) {
 	if n, _ := dialled.Read(make([]byte, 1)); n > 0 || !dialled.(*Conn).Heard() || dialled.(*Conn).Heard() {
 		t.Error("three bytes were not heard exactly once")
 	}
-}
-
-func TestPagesPassToAndFromANodeWithoutRecords(t *testing.T) {
-	credentials, err := identity.New(token, "old")
-	must(t, err)
-	current := start(t, "new", nil)
-	passes := func(from io.WriteCloser, to io.Reader) {
-		t.Helper()
-		_, err := io.WriteString(from, "a chunk")
-		must(t, errors.Join(err, from.Close()))
-		if got, err := io.ReadAll(to); string(got) != "a chunk" {
-			t.Errorf("read %q, %v", got, err)
-		}
-	}
-
-	listener, config := current.Listener(Pages), credentials.ClientTLS("new")
-	config.NextProtos = []string{"pages"}
-	oldChild, err := tls.Dial("tcp", current.Addr(), config)
-	must(t, err)
-	defer oldChild.Close()
-	parent, err := listener.Accept()
-	must(t, err)
-	passes(parent, oldChild)
-
-	old := start(t, "old", nil)
-	listener = old.Listener(Pages)
-	old.mu.Lock()
-	old.serverTLS.NextProtos = []string{"pages"}
-	old.mu.Unlock()
-	child, err := current.Dial(t.Context(), "old", old.Addr(), Pages)
-	must(t, err)
-	oldParent, err := listener.Accept()
-	must(t, err)
-	passes(oldParent.(*Conn).Conn, child)
 }

@@ -24,9 +24,6 @@ import (
 // buffers, and records of their own.
 const Pages = "pages/2"
 
-// pagesInTLS carries the same bytes in TLS's records, for nodes of 0.2.
-const pagesInTLS = "pages/1"
-
 const (
 	handshakeTimeout = 5 * time.Second
 	// maxHandshakeBytes is several times what a node sends.
@@ -189,7 +186,7 @@ func (t *Transport) admit(w *wire) (*Conn, func(net.Conn, string), error) {
 		return nil, nil, err
 	}
 	t.mu.Lock()
-	handler := t.handlers[currentName(conn.negotiated)]
+	handler := t.handlers[withVersion(conn.negotiated)]
 	t.mu.Unlock()
 	if handler == nil {
 		conn.Close()

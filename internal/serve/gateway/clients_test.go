@@ -38,7 +38,8 @@ func (perfectFleet) Owes(string, uint64) bool { return false }
 func (p perfectFleet) Exchange(ctx context.Context, node string, _ time.Duration, _ mesh.Body, parts ...[]byte) ([]byte, mesh.Body, error) {
 	time.Sleep(hopTime / 2)
 	defer time.Sleep(hopTime / 2)
-	return p.gateways[node].ServePeer(ctx, "", slices.Concat(parts...)), nil, nil
+	reply, rest := p.gateways[node].ExchangePeer(ctx, "", slices.Concat(parts...), nil)
+	return reply, rest, nil
 }
 
 func newPerfectFleet(t *testing.T, img *image.Image, instances ...int) perfectFleet {

@@ -23,24 +23,14 @@ var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}
 // A peerCall is a request that another node has handed over.
 type peerCall struct {
 	handOver
-	from      string
-	body      exchange.Body // of the request; it may be nil
-	wholeOnly bool          // the node can take no other answer
-	stream    *openStream   // nil unless it is in the room
+	from   string
+	body   exchange.Body // of the request; it may be nil
+	stream *openStream   // nil unless it is in the room
 }
 
 // ExchangePeer answers a request that another node has handed over.
-func (g *Gateway) ExchangePeer(ctx context.Context, from string, payload []byte, body mesh.Body) ([]byte, mesh.Body) {
-	return g.answerPeer(ctx, payload, &peerCall{from: from, body: body})
-}
-
-// ServePeer is ExchangePeer for a node of 0.2, which knows only whole messages.
-func (g *Gateway) ServePeer(ctx context.Context, from string, payload []byte) []byte {
-	reply, _ := g.answerPeer(ctx, payload, &peerCall{from: from, wholeOnly: true})
-	return reply
-}
-
-func (g *Gateway) answerPeer(ctx context.Context, payload []byte, call *peerCall) (encoded []byte, rest mesh.Body) {
+func (g *Gateway) ExchangePeer(ctx context.Context, from string, payload []byte, body mesh.Body) (encoded []byte, rest mesh.Body) {
+	call := &peerCall{from: from, body: body}
 	var ok bool
 	call.handOver, ok = parseHandOver(payload)
 	f := g.directory.Load().functions[call.function]
@@ -96,12 +86,6 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 	}
 	span := g.tracePeer(call.handOver)
 	answer, trouble := f.place(ctx, dst, request, call.origin, time.Now().Add(call.budget-lag), call.repeatable)
-	if call.wholeOnly && trouble == nil {
-		var err error
-		if answer, err = f.makeWhole(ctx, answer); err != nil {
-			trouble = badResponse
-		}
-	}
 	if !f.holdForPeer(call, answer) {
 		if answer.Body != nil {
 			answer.Body.Close()
@@ -141,6 +125,7 @@ func (f *Function) holdForPeer(call *peerCall, answer dispatch.Answer) bool {
 	return true
 }
 
+// makeWhole reads the rest of an answer, within max_body_kb.
 func (f *Function) makeWhole(ctx context.Context, answer dispatch.Answer) (dispatch.Answer, error) {
 	body := answer.Body
 	answer.Body, answer.Trailer = nil, nil

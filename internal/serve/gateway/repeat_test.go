@@ -74,10 +74,10 @@ func TestARevisionThatIsNotIdempotentTakesNoRerun(t *testing.T) {
 
 // entryTo returns an idempotent function with no instance, whose one peer answers as told.
 func entryTo(t *testing.T, answer func(handOver) []byte) *Function {
-	peers, hangUp := linkTo(mesh.New(mesh.Config{Serve: func(_ context.Context, _ string, payload []byte) []byte {
+	peers, hangUp := linkTo(mesh.New(mesh.Config{Exchange: whole(func(_ context.Context, _ string, payload []byte) []byte {
 		call, _ := parseHandOver(payload)
 		return answer(call)
-	}}))
+	})}))
 	t.Cleanup(func() { go hangUp() })
 	spec := manifest.NewCloned("f")
 	spec.Idempotent = true

@@ -37,11 +37,11 @@ func bodiesUpTo(bytes int64) *manifest.Function { return &manifest.Function{MaxB
 func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var calls atomic.Int64
-		peer := mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte {
+		peer := mesh.New(mesh.Config{Exchange: whole(func(context.Context, string, []byte) []byte {
 			calls.Add(1)
 			<-t.Context().Done()
 			return nil
-		}})
+		})})
 		peers, hangUp := linkTo(peer)
 		defer hangUp()
 
@@ -88,12 +88,12 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				const deadline, planEvery = 5 * time.Second, 25 * time.Millisecond
 				began := time.Now()
 				var calls atomic.Int64
-				peer := mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte {
+				peer := mesh.New(mesh.Config{Exchange: whole(func(context.Context, string, []byte) []byte {
 					if calls.Add(1); time.Since(began) < c.vacantFor {
 						return handBack{wait: pool.Never, problem: overloaded}.encode()
 					}
 					return handBack{}.encode()
-				}})
+				})})
 				peers, hangUp := linkTo(peer)
 				defer hangUp()
 
@@ -123,10 +123,10 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answer := make(chan struct{})
-		peer := mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte {
+		peer := mesh.New(mesh.Config{Exchange: whole(func(context.Context, string, []byte) []byte {
 			<-answer
 			return handBack{answer: dispatch.Answer{Response: abi.AppendResponse(nil, http.StatusOK, nil, nil)}}.encode()
-		}})
+		})})
 		peers, hangUp := linkTo(peer)
 		defer hangUp()
 
@@ -167,7 +167,7 @@ func TestRequestLeavesASlowFirstForkForAPeer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const deadline, planEvery = 250 * time.Millisecond, 25 * time.Millisecond
-				peers, hangUp := linkTo(mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte { return handBack{}.encode() }}))
+				peers, hangUp := linkTo(mesh.New(mesh.Config{Exchange: whole(func(context.Context, string, []byte) []byte { return handBack{}.encode() })}))
 				defer hangUp()
 
 				spec := manifest.NewCloned("checkout")
@@ -212,5 +212,12 @@ func linkTo(peer *mesh.Mesh) (peers *mesh.Mesh, hangUp func()) {
 		peers.Close()
 		peer.Close()
 		time.Sleep(time.Second) // for the watchdogs to end
+	}
+}
+
+// whole makes a mesh.Config.Exchange of a function that knows no bodies.
+func whole(serve func(context.Context, string, []byte) []byte) func(context.Context, string, []byte, mesh.Body) ([]byte, mesh.Body) {
+	return func(ctx context.Context, from string, payload []byte, _ mesh.Body) ([]byte, mesh.Body) {
+		return serve(ctx, from, payload), nil
 	}
 }

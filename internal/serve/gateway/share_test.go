@@ -243,7 +243,8 @@ func TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther(t *testing.T) {
 		request := abi.AppendRequest(nil, "GET", "/"+strings.Repeat("x", size), "shop", http.Header{abi.ClientAddrHeader: {from}}, nil)
 		call := handOver{origin: route.SameSite, budget: time.Minute, function: spec.Name}
 		payload := append(call.appendHeader(nil), request...)
-		reply, _ := parseHandBack(g.ServePeer(context.Background(), "entry", payload))
+		encoded, _ := g.ExchangePeer(context.Background(), "entry", payload, nil)
+		reply, _ := parseHandBack(encoded)
 		link.owed[CallerOf(payload)] = from == bot // a buyer's answer has its turn at once
 		return reply.problem
 	}

@@ -455,20 +455,6 @@ func TestDrainGivesStreamsTheirGrace(t *testing.T) {
 	})
 }
 
-func TestNodeOfTheFirstVersionGetsAStreamWhole(t *testing.T) {
-	s := newStreamShop(t, false, Options{})
-	go func() {
-		f := <-s.feeds
-		f.send([]byte("ticket"), nil)
-		f.send(nil, io.EOF)
-	}()
-	header := handOver{origin: route.SameSite, budget: time.Minute, function: "f"}.appendHeader(nil)
-	reply, _ := parseHandBack(s.serving.ServePeer(t.Context(), "old", abi.AppendRequest(header, "GET", "/feed", "shop", nil, nil)))
-	if response, err := abi.ParseResponse(reply.answer.Response); string(response.Body) != "ticket" {
-		t.Errorf("got %+v, %v", reply, err)
-	}
-}
-
 // FuzzUpload wants a streamed body to end cleanly only if net/http reads the same from those bytes.
 func FuzzUpload(f *testing.F) {
 	f.Add("Transfer-Encoding: chunked\r\nTrailer: Sum\r\n\r\n2\r\nhi\r\n0\r\nSum: 1\r\n\r\n")
