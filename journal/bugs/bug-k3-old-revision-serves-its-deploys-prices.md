@@ -9,6 +9,6 @@
 **Fix.** A server's revision of 0.2 with a host in `background_hosts` that `stale_hosts` does not excuse runs as replicas. The check of
 its clones' connections is gone. Reading the answers would have missed TLS.
 
-**Test.** `TestServerWithNoStatedAgeThatReloadsDataRunsAsReplicas`, in place of the test of that check.
+**Test.** `TestServerWithNoStatedAgeThatReloadsDataRunsAsReplicas`, in place of the test of that check. `TestServerThatWasClonedUnaskedNeverServesItsDeploysPriceAgain` upgrades real nodes of 0.2.
 
 **Cost, and what is left.** Such a server starts slowly until it is deployed again with `clone:`.

@@ -8,6 +8,6 @@
 
 **Fix.** The recipe begins with a mark in each node's folder of snapshots, which stops every removal. A node that cannot keep to that removes the mark first, so the recipe's last step fails. A file needs no quorum, and a lone voter is stopped during its backup. A longer grace for all would keep deleted functions' memory, and fill disks with renewals.
 
-**Test.** `TestNoCopyIsRemovedDuringABackupUnlessItsMarkIsToo`. The script that first showed it follows the former recipe, and passes with the two new steps added.
+**Test.** `TestNoCopyIsRemovedDuringABackupUnlessItsMarkIsToo`, and on real nodes `TestBackupHoldsEveryKeptRevision`, which deletes the function halfway through the recipe.
 
 **Cost and limits.** A backup without the mark has the former limits.

@@ -8,6 +8,6 @@
 
 **Fix.** This version does not work beside 0.2. It refuses to start while such a node serves, and keeps out one that comes later. What 0.2 stored still opens.
 
-**Test.** `TestNodeFromBeforeFormat3IsKeptOutAtEachStart`. The script that first showed it now ends at the refusal.
+**Test.** `TestNodeFromBeforeFormat3IsKeptOutAtEachStart`. `TestNodeRefusesToStartBesideNodesThatAreTooOldAndCanGoBack` has the refusal on real nodes.
 
 **Cost and limits.** A rolling upgrade from 0.2 goes by way of 0.3.

@@ -41,10 +41,17 @@ func TestBackupHoldsEveryKeptRevision(t *testing.T) {
 	cluster := clustertest.Start(t, store.cluster([]int{3, 3}, noImages))
 	kept := deployEchoVia(t, cluster, "s0-n0", "s0-n1", "s0-n2")
 
-	backUpSnapshots(t, cluster, backup)
+	const mark = "snapshots/backup-under-way"
+	for _, node := range cluster.Nodes {
+		must(t, os.WriteFile(filepath.Join(node.Dir(), mark), nil, 0o600))
+	}
 	run(t, exec.Command("etcdctl", "--endpoints", store.url, "--cacert", store.cert, "--cert", store.cert, "--key", store.key,
 		"snapshot", "save", filepath.Join(backup, "etcd.db")))
+	run(t, forktree(t, cluster, "delete", "echo")) // by mistake, while the backup is under way
 	backUpSnapshots(t, cluster, backup)
+	for _, node := range cluster.Nodes {
+		must(t, os.Remove(filepath.Join(backup, node.Name, mark)))
+	}
 	killEtcd()
 	destroy(t, cluster)
 

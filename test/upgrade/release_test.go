@@ -53,13 +53,18 @@ func startRelease(t *testing.T, commit string) operator {
 		node.Binary = o.program
 		o.check(node.Restart())
 	}
-	clustertest.Eventually(t, func() error {
+	o.awaitWhole()
+	return o
+}
+
+func (o operator) awaitWhole() {
+	o.t.Helper()
+	clustertest.Eventually(o.t, func() error {
 		if said, err := o.command("status").CombinedOutput(); err != nil || strings.Count(string(said), " up ") < len(o.cluster.Nodes) {
 			return fmt.Errorf("the cluster is not whole: %v\n%s", err, said)
 		}
 		return nil
 	})
-	return o
 }
 
 func (o operator) command(args ...string) *exec.Cmd {
