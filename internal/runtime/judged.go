@@ -1,6 +1,7 @@
 package runtime
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func startJudged(ctx context.Context, r Runtime, spec CloneSpec) (Instance, erro
 		return nil, err
 	}
 	spec.History.Add(fn, record)
-	go reportCalls(replica, spec, record)
+	go reportCalls(replica, spec, record, record.Missed(fn))
 	return replica, nil
 }
 
@@ -77,15 +78,16 @@ func compareSample(ctx context.Context, replica Instance, spec CloneSpec, record
 	return fmt.Errorf("%s, and it does not answer the sample as it did at the deploy", record.Lacks(fn))
 }
 
-// reportCalls waits until each host of the revision's first start has answered, or one has failed.
-func reportCalls(replica Instance, spec CloneSpec, record *reads.Record) {
+// reportCalls takes what the start had missed when it became ready. If that is nothing, it waits until each host of the revision's
+// first start has answered, or has only failed. A host that has answered is not judged again, since requests may be calling it by then.
+func reportCalls(replica Instance, spec CloneSpec, record *reads.Record, missed string) {
 	fn := spec.Function
 	deadline := time.Now().Add(lateLoadLimit)
-	for record.Awaits(fn) && record.Missed(fn) == "" && time.Now().Before(deadline) && !poll.Closed(replica.Gone()) {
+	for missed == "" && record.Awaits(fn) && record.Lacks(fn) == "" && time.Now().Before(deadline) && !poll.Closed(replica.Gone()) {
 		time.Sleep(lateLoadPoll)
 	}
 	record.Seal()
 	if spec.Judged != nil && !poll.Closed(replica.Gone()) {
-		spec.Judged(record.Missed(fn))
+		spec.Judged(cmp.Or(missed, record.Lacks(fn)))
 	}
 }

@@ -2,6 +2,7 @@ package runtime
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
-// A lateLoader's replica is ready at once, and its load ends a second later.
+// A lateLoader's replica is ready at once, and its load ends a second later. Then a buyer's call is refused.
 type lateLoader struct {
 	Runtime
 	outcome reads.Outcome
@@ -21,7 +22,10 @@ type idleReplica struct{ Instance }
 func (idleReplica) Gone() <-chan struct{} { return nil }
 
 func (l lateLoader) Start(ctx context.Context, _ CloneSpec) (Instance, error) {
-	time.AfterFunc(time.Second, func() { reads.From(ctx).Note("prices:80", l.outcome) })
+	time.AfterFunc(time.Second+time.Millisecond, func() {
+		reads.From(ctx).Note("prices:80", l.outcome)
+		reads.From(ctx).Note("prices:80", reads.OfStatus(http.StatusTooManyRequests))
+	})
 	return idleReplica{}, nil
 }
 

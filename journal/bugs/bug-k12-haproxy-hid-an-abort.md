@@ -22,3 +22,6 @@ no proxy at all (`TestBodyThatOnlyACloseEndsIsResetIfItFails`), as it would thro
 
 `TestAbortShowsBehindAProxyThatIsNotSetUpAsTheManualSays` is an expected failure. It kills a real instance behind real HAProxy, and
 shows both cases.
+
+**nginx is not among them.** Version 1.22 with nothing but `proxy_pass` stood before real nodes, and a server cut its answers after 100 bytes, 50 KB
+and 6 MB, with and without a length. curl reported all 54 as failed: in HTTP/1.1, in HTTP/2, and reading slowly. nginx takes the gateway's reset for an error.

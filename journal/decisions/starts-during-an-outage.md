@@ -27,6 +27,9 @@ On two local nodes, with starts of 0.15 s and an outage of 5 s, every replica ha
 **Wrong guess.** Go functions were thought to need nothing more. But their trial replicas had never been recorded, and only calls to
 `warmup_hosts` were noted, which a function without `clone:` does not have.
 
+At first a host's latest call was judged for as long as a late load was awaited. In an overloaded sale that may be a buyer's, refused with 429, and
+sound replicas would have been replaced. Found by reading.
+
 **Costs.** A healthy server's newest replica on each node is restarted now and then while its collector is down. A server whose sample
 reports a missing host with status 200 cannot grow meanwhile; the error says why. At a full quota a Go function's drain now
 [waits for its hosts](../bugs/bug-j1724-drain-waits-for-an-optional-host.md), as a server's does.
