@@ -124,7 +124,7 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if c.Datagrams, err = readDatagrams(cell); err != nil {
 		return c, err
 	}
-	s := splitter{root: j.Root, memory: memory, room: room}
+	s := splitter{root: j.Root, memory: memory, room: room, shares: share}
 	if c.Inotify, err = s.inotifyQueues(cell); err != nil {
 		return c, err
 	}
@@ -139,14 +139,18 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		if err == nil && len(smaps) == 0 {
 			continue // a zombie has no memory
 		}
+		var pinned []uint64
 		if err == nil {
-			c.Extents[pid], err = s.split(pid, wipedOnFork(string(smaps)))
+			pinned, err = s.pinned(process.Threads)
+		}
+		if err == nil {
+			c.Extents[pid], err = s.split(pid, wipedOnFork(string(smaps)), pinned)
 		}
 		if err == nil {
 			err = s.spareReservations(pid)
 		}
 		if err == nil && share {
-			c.Extents[pid], err = s.share(pid, process.Threads, c.Extents[pid])
+			c.Extents[pid], err = s.share(pid, pinned, c.Extents[pid])
 		}
 		if err == nil {
 			c.Anonymous[pid], err = s.anonymous(pid)
@@ -200,6 +204,7 @@ func wipedOnFork(smaps string) (areas []pager.Extent) {
 type splitter struct {
 	root     *os.Root
 	memory   io.Writer
+	shares   bool   // clones will map long runs of pages
 	size     uint64 // of memory so far
 	allBytes int64  // with the pages that are not lazy
 	room     int64  // the most that allBytes may be
@@ -216,7 +221,7 @@ func (s *splitter) decode(name string, entry proto.Message) (*crit.CriuImage, er
 
 // split moves a process's lazy pages to memory, and rewrites its page map and
 // its file of pages to hold only the others.
-func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
+func (s *splitter) split(pid int, wiped []pager.Extent, pinned []uint64) (pager.Extents, error) {
 	name := fmt.Sprintf("pagemap-%d.img", pid)
 	index, err := s.decode(name, &pagemap.PagemapHead{})
 	if err != nil {
@@ -232,7 +237,8 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 		return nil, err
 	}
 
-	layout, err := s.decode(fmt.Sprintf("mm-%d.img", pid), &mm.MmEntry{})
+	layoutName := fmt.Sprintf("mm-%d.img", pid)
+	layout, err := s.decode(layoutName, &mm.MmEntry{})
 	if err != nil {
 		return nil, err
 	}
@@ -271,12 +277,15 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 	for _, area := range wiped {
 		lazy = lazy.Without(area.Start, area.End)
 	}
+	if s.shares {
+		lazy = bridge(space, lazy, eager, pinned)
+	}
 	if lazy, err = s.store(pages, lazy); err != nil {
 		return nil, err
 	}
 	return lazy, errors.Join(
 		s.rewrite(pagesName, func(f *os.File) error { return errors.Join(gather(f, pages, eager), wipe(f, eager, wiped)) }),
-		s.encode(name, index),
+		s.encode(name, index), s.encode(layoutName, layout),
 	)
 }
 

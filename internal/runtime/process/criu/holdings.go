@@ -93,23 +93,26 @@ func describeMappings(maps io.Reader, extents pager.Extents) (held []holding, er
 		file       string
 	}
 	var mappings []mapping
-	for _, e := range extents {
-		if e.Shared {
-			mappings = append(mappings, mapping{e.Start, e.End, nameless + " rw-p"})
-		}
-	}
 	lines := bufio.NewScanner(maps)
 	for lines.Scan() {
 		numbers, name, isFile := strings.Cut(lines.Text(), " /")
-		if !isFile || strings.Contains(numbers, "[") || name == "dev/zero" || "/"+name == warden.ImageRoot+"/dev/zero" {
+		isFile = isFile && !strings.Contains(numbers, "[") && name != "dev/zero" && "/"+name != warden.ImageRoot+"/dev/zero"
+		if !isFile && len(extents) == 0 {
 			continue
 		}
-		var m mapping
-		var access string
-		var offset uint64
-		if _, err := fmt.Sscanf(numbers, "%x-%x %s %x", &m.start, &m.end, &access, &offset); err != nil {
+		start, end, access, offset, err := parseMapping(numbers)
+		if err != nil {
 			return nil, err
 		}
+		if !isFile {
+			for _, e := range extents {
+				if e.Shared && start <= e.Start && e.Start < end {
+					mappings = append(mappings, mapping{e.Start, e.End, nameless + " " + access})
+				}
+			}
+			continue
+		}
+		m := mapping{start: start, end: end}
 		file, hasPath := describeFile("/" + name)
 		if m.file = file + " " + access; hasPath {
 			m.file += fmt.Sprintf(" from %x", m.start-offset)
@@ -125,6 +128,21 @@ func describeMappings(maps io.Reader, extents pager.Extents) (held []holding, er
 		}
 	}
 	return held, lines.Err()
+}
+
+// parseMapping reads the first fields of a line of /proc/PID/maps.
+func parseMapping(line string) (start, end uint64, access string, offset uint64, err error) {
+	field := func(separator string) (text string) {
+		text, line, _ = strings.Cut(line, separator)
+		return text
+	}
+	number := func(separator string) uint64 {
+		value, failure := strconv.ParseUint(field(separator), 16, 64)
+		err = cmp.Or(err, failure)
+		return value
+	}
+	start, end, access, offset = number("-"), number(" "), field(" "), number(" ")
+	return start, end, access, offset, err
 }
 
 // checkHoldings looks at a clone that has not run yet. An older snapshot has none to compare with.

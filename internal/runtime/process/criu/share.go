@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -38,11 +39,7 @@ const (
 // share rewrites a process's checkpoint, so that its long runs of pages are
 // restored as private mappings of the snapshot's memory. It marks them in the
 // extents that it returns.
-func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (pager.Extents, error) {
-	pinned, err := s.pinned(threads)
-	if err != nil {
-		return nil, err
-	}
+func (s *splitter) share(pid int, pinned []uint64, extents pager.Extents) (pager.Extents, error) {
 	// With one entry for all, CRIU would hand a child its parent's mapping, whatever their offsets.
 	fileID, err := s.addMemoryFile()
 	if err != nil {
@@ -57,7 +54,6 @@ func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (page
 	var areas []*vma.VmaEntry
 	var marked pager.Extents
 	for _, area := range space.Vmas {
-		plain := isAnonymous(area) && area.GetProt() == unix.PROT_READ|unix.PROT_WRITE && area.GetFlags()&unix.MAP_GROWSDOWN == 0
 		done := area.GetStart()
 		cut := func(end uint64) *vma.VmaEntry {
 			part := proto.CloneOf(area)
@@ -67,8 +63,7 @@ func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (page
 			return part
 		}
 		for _, run := range joined(extents.Within(area.GetStart(), area.GetEnd())) {
-			run.Shared = plain && run.End-run.Start >= minShared &&
-				!slices.ContainsFunc(pinned, func(addr uint64) bool { return run.Start <= addr && addr < run.End })
+			run.Shared = isShared(area, run, pinned)
 			if marked = append(marked, run); run.Shared {
 				cut(run.Start)
 				part := cut(run.End)
@@ -84,24 +79,46 @@ func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (page
 	return marked, s.encode(name, image)
 }
 
+// isShared says whether clones map a run of an area's pages. Compiled code is such a run too.
+func isShared(area *vma.VmaEntry, run pager.Extent, pinned []uint64) bool {
+	plain := isAnonymous(area) && area.GetProt()&^unix.PROT_EXEC == unix.PROT_READ|unix.PROT_WRITE && area.GetFlags()&unix.MAP_GROWSDOWN == 0
+	return plain && run.End-run.Start >= minShared &&
+		!slices.ContainsFunc(pinned, func(addr uint64) bool { return run.Start <= addr && addr < run.End })
+}
+
 // store appends pages to the snapshot's memory, and returns their extents with the offsets that they have there.
 func (s *splitter) store(pages *os.File, extents pager.Extents) (stored pager.Extents, err error) {
-	for _, run := range joined(extents) {
-		if padding := (run.Start - s.size) % hugePage; run.End-run.Start >= leastAligned {
-			if _, err := s.memory.Write(make([]byte, padding)); err != nil {
+	for len(extents) > 0 {
+		count := 1
+		for count < len(extents) && extents[count].Start == extents[count-1].End {
+			count++
+		}
+		if start := extents[0].Start; extents[count-1].End-start >= leastAligned {
+			err = s.storeZeros((start - s.size) % hugePage)
+		}
+		for _, e := range extents[:count] {
+			from, length := e.Offset, e.End-e.Start
+			e.Offset = s.size
+			if stored = append(stored, e); from == noPages {
+				s.allBytes += int64(length)
+				err = errors.Join(err, s.storeZeros(length))
+			} else {
+				_, failure := io.Copy(s.memory, io.NewSectionReader(pages, int64(from), int64(length)))
+				s.size, err = s.size+length, errors.Join(err, failure)
+			}
+			if err != nil {
 				return nil, err
 			}
-			s.size += padding
 		}
-		if _, err := io.Copy(s.memory, io.NewSectionReader(pages, int64(run.Offset), int64(run.End-run.Start))); err != nil {
-			return nil, err
-		}
-		for _, e := range extents.Within(run.Start, run.End) {
-			e.Offset, s.size = s.size, s.size+e.End-e.Start
-			stored = append(stored, e)
-		}
+		extents = extents[count:]
 	}
 	return stored, nil
+}
+
+func (s *splitter) storeZeros(length uint64) error {
+	s.size += length
+	_, err := s.memory.Write(make([]byte, length))
+	return err
 }
 
 func isAnonymous(area *vma.VmaEntry) bool { return area.GetStatus()&^heapArea == plainAnonymous }
