@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,18 +37,25 @@ func ageOf(root *os.Root) (time.Duration, error) {
 
 // ageImages fills a new folder with the checkpoint's images as they would be at that age.
 func ageImages(root *os.Root, folder string, timed []string, age time.Duration) error {
-	all, err := fs.ReadDir(root.FS(), Images)
 	s := splitter{root: root}
-	aged, ageErr := s.aged(append([]string{clocksImage}, timed...), age)
-	if err := errors.Join(err, ageErr, root.Mkdir(folder, 0o700)); err != nil {
+	aged, err := s.aged(append([]string{clocksImage}, timed...), age)
+	if err := errors.Join(err, root.Mkdir(folder, 0o700)); err != nil {
 		return err
 	}
-	for _, entry := range all {
-		name := entry.Name()
+	// There is an image for each thread, and the root would look up both folders for each.
+	from, fromErr := root.Open(Images)
+	defer from.Close()
+	to, toErr := root.Open(folder)
+	defer to.Close()
+	all, err := from.Readdirnames(0)
+	if err := cmp.Or(fromErr, toErr, err); err != nil {
+		return err
+	}
+	for _, name := range all {
 		if image := aged[name]; image != nil {
 			err = s.rewrite(path.Join(folder, name), func(f *os.File) error { return crit.New(nil, f, "", false, false).Encode(image) })
 		} else {
-			err = root.Link(path.Join(Images, name), path.Join(folder, name))
+			err = os.NewSyscallError("linkat", unix.Linkat(int(from.Fd()), name, int(to.Fd()), name, 0))
 		}
 		if err != nil {
 			return err

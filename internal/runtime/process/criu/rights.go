@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -16,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/sys/procfile"
 	"github.com/forktree/forktree/internal/sys/seccomp"
 )
 
@@ -87,29 +87,38 @@ func checkRights(cell *jail.Cell, account warden.Account) error {
 	}
 	checked := 0
 	for _, pid := range cell.PIDs() {
-		folder := cell.Path(fmt.Sprintf("/proc/%d/task/", pid))
-		threads, err := os.ReadDir(folder)
-		if err != nil && !hasGone(err) {
+		threads, err := checkThreads(cell.Path(fmt.Sprintf("/proc/%d/task", pid)), want)
+		if checked += threads; err != nil && !hasGone(err) {
 			return err
-		}
-		for _, thread := range threads {
-			status, err := os.ReadFile(folder + thread.Name() + "/status")
-			if hasGone(err) {
-				continue // one of CRIU's helpers
-			}
-			if err == nil {
-				err = checkStatus(string(status), want)
-			}
-			if err != nil {
-				return fmt.Errorf("thread %s of the clone: %w", thread.Name(), err)
-			}
-			checked++
 		}
 	}
 	if checked == 0 {
 		return errors.New("the clone's threads cannot be seen")
 	}
 	return nil
+}
+
+func checkThreads(folder string, want map[string]string) (checked int, err error) {
+	tasks, err := procfile.Anywhere.Open(folder)
+	if err != nil {
+		return 0, err
+	}
+	defer tasks.Close()
+	threads, listErr := tasks.Names()
+	for _, thread := range threads {
+		status, err := tasks.Read(thread + "/status")
+		if hasGone(err) {
+			continue // one of CRIU's helpers
+		}
+		if err == nil {
+			err = checkStatus(status, want)
+		}
+		if err != nil {
+			return checked, fmt.Errorf("thread %s of the clone: %w", thread, err)
+		}
+		checked++
+	}
+	return checked, listErr
 }
 
 func hasGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }

@@ -45,6 +45,7 @@ type Cell struct {
 	usage    chan warden.Usage
 	gone     chan struct{}
 	cause    atomic.Pointer[error]
+	lastBusy atomic.Pointer[string] // a thread's folder; see Activity
 }
 
 // Files are what a clone's cell is given. Package warden says what each is for.

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/sys/procfile"
 )
 
 // processes returns the folders under /proc of all but the warden.
@@ -24,32 +26,19 @@ func (c *Cell) processes() (folders []string) {
 
 // list returns the names in a folder, or none if its process has ended.
 func list(folder string) []string {
-	dir, err := os.Open(folder)
+	dir, err := procfile.Anywhere.Open(folder)
 	if err != nil {
 		return nil
 	}
 	defer dir.Close()
-	names, _ := dir.Readdirnames(0)
+	names, _ := dir.Names()
 	return names
 }
 
 // read returns a file of /proc, or nothing if its process has ended.
 func read(folder, name string) string {
-	text, _ := os.ReadFile(filepath.Join(folder, name))
-	return string(text)
-}
-
-// readLine is read for a file of one line, from an open folder. A new clone waits while
-// each of its threads is looked at several times, so this makes only three system calls.
-func readLine(folder *os.File, name string) string {
-	fd, err := unix.Openat(int(folder.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return ""
-	}
-	defer unix.Close(fd)
-	var line [1024]byte
-	n, _ := unix.Read(fd, line[:])
-	return string(line[:max(n, 0)])
+	text, _ := procfile.Anywhere.Read(filepath.Join(folder, name))
+	return text
 }
 
 // CompiledBytes is the resident memory of the cell's processes that can be run and is
@@ -86,30 +75,47 @@ func (c *Cell) SharedMappings() (names []string) {
 // disk or a page. If none is, it also counts their page faults so far: a thread that
 // takes one after another is often caught between running and waiting.
 func (c *Cell) Activity() (busy bool, faults int64) {
-	const state, minorFaults, majorFaults = 0, 7, 9 // fields after the name, which may hold anything
+	if thread := c.lastBusy.Load(); thread != nil { // it often still is, which spares a look at all the others
+		if busy, _ := activityOf(procfile.Anywhere, *thread); busy {
+			return true, 0
+		}
+	}
 	for _, process := range c.processes() {
-		tasks, err := os.Open(process + "/task")
+		tasks, err := procfile.Anywhere.Open(process + "/task")
 		if err != nil {
 			continue // it has ended
 		}
 		defer tasks.Close()
-		threads, _ := tasks.Readdirnames(0)
+		threads, _ := tasks.Names()
 		for _, thread := range threads {
-			stat := readLine(tasks, thread+"/stat")
-			fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
-			if len(fields) <= majorFaults {
-				continue // it has ended
-			}
-			if fields[state] == "R" || fields[state] == "D" || fields[state] == "S" && mayWaitForPage(readLine(tasks, thread+"/wchan")) {
+			busy, own := activityOf(tasks, thread)
+			if faults += own; busy {
+				c.lastBusy.Store(new(process + "/task/" + thread))
 				return true, 0
-			}
-			for _, field := range []int{minorFaults, majorFaults} {
-				count, _ := strconv.ParseInt(fields[field], 10, 64)
-				faults += count
 			}
 		}
 	}
+	c.lastBusy.Store(nil)
 	return false, faults
+}
+
+// activityOf is Activity for one thread, which may have ended.
+func activityOf(tasks procfile.Folder, thread string) (busy bool, faults int64) {
+	const state, minorFaults, majorFaults = 0, 7, 9 // fields after the name, which may hold anything
+	stat, _ := tasks.Read(thread + "/stat")
+	fields := strings.SplitN(strings.TrimLeft(stat[strings.LastIndexByte(stat, ')')+1:], " "), " ", majorFaults+2)
+	if len(fields) <= majorFaults {
+		return false, 0
+	}
+	for _, field := range []int{minorFaults, majorFaults} {
+		count, _ := strconv.ParseInt(fields[field], 10, 64)
+		faults += count
+	}
+	if fields[state] == "S" {
+		place, _ := tasks.Read(thread + "/wchan")
+		return mayWaitForPage(place), faults
+	}
+	return fields[state] == "R" || fields[state] == "D", faults
 }
 
 // mayWaitForPage takes the place where a thread sleeps, perhaps on an image's file. The kernel names none for one that
@@ -196,9 +202,9 @@ func (c *Cell) Strays(server int) (names []string) {
 
 // OuterPID returns the machine's number for one of the cell's processes.
 func (c *Cell) OuterPID(inner int) (int, error) {
-	for pids := children(c.cmd.Process.Pid); len(pids) > 0; pids = append(pids[1:], children(pids[0])...) {
-		if innerPID(pids[0]) == inner {
-			return pids[0], nil
+	for pid := range c.outerPIDs {
+		if innerPID(pid) == inner {
+			return pid, nil
 		}
 	}
 	return 0, errors.New("the server has ended")

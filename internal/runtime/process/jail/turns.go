@@ -6,13 +6,17 @@ import (
 	"github.com/forktree/forktree/internal/sys/cores"
 )
 
-// GiveShortTurns is cores.GiveShortTurns for each of the server's threads.
+// GiveShortTurns is cores.GiveShortTurns for each of the server's threads, which must be stopped.
 func (c *Cell) GiveShortTurns() {
-	for pids := children(c.cmd.Process.Pid); len(pids) > 0; pids = append(pids[1:], children(pids[0])...) {
-		for _, name := range list("/proc/" + strconv.Itoa(pids[0]) + "/task") {
+	left := len(c.PIDs())
+	for pid := range c.outerPIDs {
+		for _, name := range list("/proc/" + strconv.Itoa(pid) + "/task") {
 			if thread, err := strconv.Atoi(name); err == nil {
 				cores.GiveShortTurns(thread)
 			}
+		}
+		if left--; left == 0 {
+			return // without asking each thread for its children
 		}
 	}
 }
