@@ -10,7 +10,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/image/private"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/peer/linkmodel"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -154,7 +154,7 @@ func faultUntilWhole(b *testing.B, n *node) (took []time.Duration) {
 	check(b, err)
 	defer syscall.Munmap(memory)
 	base := uintptr(unsafe.Pointer(&memory[0]))
-	uffd, err := image.MapPrivate(img.MemoryFile(), base, benchBytes, img.Guard())
+	uffd, err := private.Map(img.MemoryFile(), base, benchBytes, img.Guard())
 	check(b, err)
 	defer uffd.Close()
 	stop, err := img.Watch(uffd, base)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/image/private"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
@@ -27,7 +28,7 @@ func TestLazyLinkJoinsAFetchIntoTouchedMemory(t *testing.T) {
 	child := f.start("a2", patient, withReserve)
 	child.prepare()
 	img := child.fetch(from("a1"))
-	if held := child.Stats().ReserveBytes; held != 0 || img.Guard() != image.GuardAll {
+	if held := child.Stats().ReserveBytes; held != 0 || img.Guard() != private.GuardAll {
 		t.Fatalf("the reserve still holds %d bytes, and the guard is %d", held, img.Guard())
 	}
 	child.fetch(lazily(from("a1"), "a1"))

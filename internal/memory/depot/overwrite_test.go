@@ -15,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/image/imagetest"
+	"github.com/forktree/forktree/internal/memory/image/private"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 )
 
@@ -32,7 +33,7 @@ func playPryingClone(size int64) error {
 		return err
 	}
 	base := uintptr(unsafe.Pointer(&memory[0]))
-	faults, err := image.MapPrivate(file, base, size, image.GuardAll)
+	faults, err := private.Map(file, base, size, private.GuardAll)
 	if err != nil {
 		return err
 	}

@@ -162,7 +162,7 @@ func (b *Blank) takeArena(size int64) []byte {
 	arena := b.arena
 	b.arena = nil
 	growBySmallPages(arena) // the blank may not be finished
-	if keep := roundToPages(size); keep < int64(len(arena)) {
+	if keep := memfile.RoundToPages(size); keep < int64(len(arena)) {
 		_ = unix.Madvise(arena[keep:], unix.MADV_DONTNEED) // at worst they go with the image
 	}
 	return arena

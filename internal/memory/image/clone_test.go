@@ -20,6 +20,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/image/imagetest"
+	"github.com/forktree/forktree/internal/memory/image/private"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
@@ -55,12 +56,12 @@ func part(name string, args ...string) *exec.Cmd {
 	return cmd
 }
 
-func mapLazily(file *os.File, guard image.Guard) (memory []byte, base uintptr, uffd *os.File, err error) {
+func mapLazily(file *os.File, guard private.Guard) (memory []byte, base uintptr, uffd *os.File, err error) {
 	if memory, err = unix.Mmap(-1, 0, memoryBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
 		return nil, 0, nil, err
 	}
 	base = uintptr(unsafe.Pointer(&memory[0]))
-	uffd, err = image.MapPrivate(file, base, memoryBytes, guard)
+	uffd, err = private.Map(file, base, memoryBytes, guard)
 	return memory, base, uffd, err
 }
 
@@ -71,7 +72,7 @@ func playClone(keepUffd bool) error {
 	if err != nil {
 		return err
 	}
-	memory, base, uffd, err := mapLazily(os.NewFile(3, "memory"), image.Guard(guard))
+	memory, base, uffd, err := mapLazily(os.NewFile(3, "memory"), private.Guard(guard))
 	if err != nil {
 		return err
 	}
@@ -315,7 +316,7 @@ func playHugePages(dir string) error {
 }
 
 func touchSecondChunk(file *os.File) (string, error) {
-	memory, _, uffd, err := mapLazily(file, image.GuardHoles)
+	memory, _, uffd, err := mapLazily(file, private.GuardHoles)
 	if err != nil {
 		return "", err
 	}
@@ -350,7 +351,7 @@ func TestWholeImagesWorkWithoutUserfaultfd(t *testing.T) {
 	img := imagetest.New(t, contents)
 	memory, err := unix.Mmap(-1, 0, memoryBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	check(t, err)
-	_, err = image.MapPrivate(img.MemoryFile(), uintptr(unsafe.Pointer(&memory[0])), memoryBytes, img.Guard())
+	_, err = private.Map(img.MemoryFile(), uintptr(unsafe.Pointer(&memory[0])), memoryBytes, img.Guard())
 	check(t, err)
 	if !bytes.Equal(memory, want) {
 		t.Error("the memory differs")

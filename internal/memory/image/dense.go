@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/memory/image/memfile"
 	"github.com/forktree/forktree/internal/memory/image/uffd"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 )
@@ -21,7 +22,7 @@ func (w *watch) reveal(i int) {
 	first, end := w.claimRun(i)
 	_, from, _ := w.img.manifest.Extent(first)
 	_, last, size := w.img.manifest.Extent(end - 1)
-	start, stop := w.base+uint64(from), w.base+uint64(roundToPages(last+int64(size)))
+	start, stop := w.base+uint64(from), w.base+uint64(memfile.RoundToPages(last+int64(size)))
 	// These calls fail for good only when the clone is gone.
 	_ = w.raw.Control(func(fd uintptr) {
 		for at := start; at < stop; {
@@ -62,7 +63,7 @@ func (w *watch) liftOnceWhole(stopped <-chan struct{}) {
 	select {
 	case <-w.img.whole:
 		_ = w.raw.Control(func(fd uintptr) {
-			size := uint64(roundToPages(w.img.manifest.MemoryBytes))
+			size := uint64(memfile.RoundToPages(w.img.manifest.MemoryBytes))
 			// If these fail, faults go on being served.
 			_ = uffd.FD(fd).Unregister(w.base, size)
 			_ = uffd.FD(fd).Wake(w.base, size)

@@ -157,7 +157,7 @@ func (img *Image) ID() snapshot.ID { return img.id }
 func (img *Image) CodeFile() *os.File { return img.code.file }
 
 // MemoryFile returns a read-only descriptor of the memory, which the image
-// owns. Until the image is whole it may only be used through MapPrivate. The
+// owns. Until the image is whole it may only be used through private.Map. The
 // file is longer than the memory, and has zeros there. The result is nil if the
 // image was lost before an earlier one's bytes could be cleared.
 func (img *Image) MemoryFile() *os.File {

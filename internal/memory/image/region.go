@@ -34,7 +34,7 @@ func newRegion(name string, size int64, useUffd bool) (*region, error) {
 	defer file.Close()
 	r := &region{}
 	if size > 0 {
-		r.mem, err = mapShared(file, roundToPages(size))
+		r.mem, err = mapShared(file, memfile.RoundToPages(size))
 	}
 	if err == nil && size > 0 && useUffd {
 		err = r.openFiller()
@@ -112,7 +112,7 @@ func (r *region) write(offset int64, c snapshot.Chunk, mend bool) error {
 	if err != nil {
 		return err
 	}
-	if padded := roundToPages(int64(len(data))); padded != int64(len(data)) {
+	if padded := memfile.RoundToPages(int64(len(data))); padded != int64(len(data)) {
 		data = append(make([]byte, 0, padded), data...)[:padded]
 	}
 	err = r.copyPages(offset, data)
@@ -192,7 +192,5 @@ func unmap(mapping []byte) {
 }
 
 func addressOf(mapping []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&mapping[0]))) }
-
-func roundToPages(size int64) int64 { return roundUp(size, int64(unix.Getpagesize())) }
 
 func roundUp(size, unit int64) int64 { return (size + unit - 1) / unit * unit }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
-	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/image/private"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -118,7 +118,7 @@ func (in *instance) resume(limit time.Duration, code, memory *os.File, state wir
 	if err := in.load(time.Now().Add(in.startTime()), state, code, memory); err != nil {
 		return err
 	}
-	birth.Identity, birth.Trace, birth.Guard = in.identity(), in.traced, image.GuardNone
+	birth.Identity, birth.Trace, birth.Guard = in.identity(), in.traced, private.GuardNone
 	if in.image != nil {
 		birth.Guard = in.image.Guard()
 	}

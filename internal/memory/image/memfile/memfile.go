@@ -59,3 +59,9 @@ func Fill(name string, write func(*os.File) error) (content []byte, release func
 	}
 	return content, func() { _ = unix.Munmap(content) }, nil // it fails only on bad arguments
 }
+
+// RoundToPages returns the bytes of the pages that a size takes.
+func RoundToPages(size int64) int64 {
+	page := int64(os.Getpagesize())
+	return (size + page - 1) / page * page
+}

@@ -3,16 +3,16 @@ package jail
 import (
 	"strconv"
 
-	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/sys/turns"
 )
 
-// GiveShortTurns is cores.GiveShortTurns for each of the server's threads, which must be stopped.
+// GiveShortTurns is turns.Shorten for each of the server's threads, which must be stopped.
 func (c *Cell) GiveShortTurns() {
 	left := len(c.PIDs())
 	for pid := range c.outerPIDs {
 		for _, name := range list("/proc/" + strconv.Itoa(pid) + "/task") {
 			if thread, err := strconv.Atoi(name); err == nil {
-				cores.GiveShortTurns(thread)
+				turns.Shorten(thread)
 			}
 		}
 		if left--; left == 0 {

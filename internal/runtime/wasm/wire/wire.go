@@ -7,7 +7,7 @@ package wire
 import (
 	"time"
 
-	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/image/private"
 )
 
 // WorkerName is a worker's argv[0], and is how it knows that it is one.
@@ -141,8 +141,8 @@ type Cold struct {
 
 // A Birth starts a clone. Done holds the uint64 address of its linear memory.
 type Birth struct {
-	Identity string      // as the guest is told it
-	Guard    image.Guard // what to map the memory file with
-	Trace    bool        // map page by page, so that the page table shows what was touched
-	NoHook   bool        // for a trial that is to show the calls of timers alone
+	Identity string        // as the guest is told it
+	Guard    private.Guard // what to map the memory file with
+	Trace    bool          // map page by page, so that the page table shows what was touched
+	NoHook   bool          // for a trial that is to show the calls of timers alone
 }

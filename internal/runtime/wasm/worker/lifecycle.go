@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime/debug"
+	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
-	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/memory/image/private"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
@@ -40,6 +41,7 @@ func (w *worker) boot(module []byte) (schedules []byte, err error) {
 		}
 		copy(place, segment.Bytes)
 	}
+	discard(module)
 	for _, name := range []string{rewrite.StartExport, initializeExport} {
 		if _, err := w.callHook(name); err != nil {
 			return nil, err
@@ -47,6 +49,15 @@ func (w *worker) boot(module []byte) (schedules []byte, err error) {
 	}
 	w.serving = g.serve != nil
 	return []byte{byte(truth(w.serving))}, w.runHook(startExport, millis(w.setup.RestLimit))
+}
+
+// discard gives the kernel back the whole pages of bytes that are no longer needed.
+func discard(bytes []byte) {
+	page := os.Getpagesize()
+	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(bytes))) % uintptr(page))
+	if pages := (len(bytes) - skip) / page; pages > 0 {
+		_ = unix.Madvise(bytes[skip:skip+pages*page], unix.MADV_DONTNEED) // they only take memory otherwise
+	}
 }
 
 func millis(d time.Duration) int32 { return int32(min(d.Milliseconds(), math.MaxInt32)) }
@@ -123,7 +134,7 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		return nil, err
 	}
 	address := uintptr(g.memory.Data(g.store))
-	if g.faults, err = image.MapPrivate(w.memory, address, state.MemoryBytes, birth.Guard); err != nil {
+	if g.faults, err = private.Map(w.memory, address, state.MemoryBytes, birth.Guard); err != nil {
 		return nil, err
 	}
 	base = binary.LittleEndian.AppendUint64(nil, uint64(address))
@@ -132,7 +143,7 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 			return nil, err
 		}
 	} else if birth.Trace {
-		g.faults = image.MapPageByPage(address, state.MemoryBytes)
+		g.faults = private.MapPageByPage(address, state.MemoryBytes)
 	}
 	if err := g.restoreGlobals(state.Globals); err != nil {
 		return nil, err
@@ -152,7 +163,6 @@ func (w *worker) runHooks() error {
 	if err := w.runHook(snapshotExport); err != nil {
 		return err
 	}
-	debug.FreeOSMemory() // the module's bytes
 	return w.beginServing(w.setup.Replica)
 }
 

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -181,7 +180,10 @@ func (w *worker) random(args []uint64) (int32, error) {
 	place, err := w.guest.bytes(args[0], args[1])
 	var fresh [256]byte
 	for part := range slices.Chunk(place, len(fresh)) {
-		rand.Read(fresh[:len(part)])
+		// So few bytes always come whole. Importing crypto/rand would delay every worker's start.
+		if _, err := unix.Getrandom(fresh[:len(part)], 0); err != nil {
+			return 0, err
+		}
 		copy(part, fresh[:])
 	}
 	return 0, err

@@ -19,11 +19,13 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/wasm/sandbox"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
-	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/sys/turns"
 )
 
 // Starting here, and not from main, spares every worker the initialisers of
-// most of the binary: etcd's, gRPC's and the command line's.
+// most of the binary: etcd's, gRPC's and the command line's. Go runs those of all
+// packages that are ready in the order of their paths, so one import that sorts late, such as
+// net or path/filepath, lets hundreds of others go first.
 func init() { RunIfAsked() }
 
 // RunIfAsked never returns in a process that was started as a worker.
@@ -91,7 +93,7 @@ func (w *worker) prepare() (err error) {
 	_ = os.WriteFile("/proc/self/comm", []byte(wire.WorkerName), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0) // die before the node does
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)             // sleep no longer than asked
-	cores.GiveShortTurns(0)
+	turns.Shorten(0)
 	go w.preempter.run()
 
 	if w.claims, err = wire.MapClaims(wire.ClaimsFD); err != nil {
