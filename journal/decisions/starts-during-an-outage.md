@@ -17,7 +17,7 @@ collector, and that one must keep scaling.
 answers agree and are not the deploy's, the start fails. An answer that names its process would fail too, so a node that has seen two such
 replicas differ stops comparing. That costs such a server one start on each node.
 
-**Otherwise provisional.** The replica serves. Its node has one provisional replica replaced after a quarter of the outage's length so
+**Otherwise provisional.** The replica serves, but its node gives requests to sound ones first, and keeps those at a scale-in. That node has one provisional replica replaced after a quarter of the outage's length so
 far, between 2 and 30 s, by the steps of a release. A start that has all its hosts has all of them replaced. With no right to spare a try
 takes a replica out of service, so it comes four times as seldom, and after at least twenty start times. A load that ends up to 15 s after
 the server is ready is judged too.

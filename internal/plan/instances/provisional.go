@@ -1,6 +1,7 @@
 package instances
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -16,6 +17,20 @@ const (
 
 	startedInOutage = "it started while a host of its start-up failed"
 )
+
+// bySoundness puts provisional replicas last.
+func bySoundness(a, b *Instance) int {
+	switch {
+	case a.provisional == b.provisional:
+		return 0
+	case a.provisional:
+		return 1
+	}
+	return -1
+}
+
+// byLeastLoss is the order in which a scale-in takes instances.
+func byLeastLoss(a, b *Instance) int { return cmp.Or(bySoundness(b, a), bySoonestEnd(a, b)) }
 
 // Judge takes the verdict on a replica's start.
 func (p *Pool) Judge(in *Instance, lacksHost bool) {

@@ -17,7 +17,7 @@ const (
 // retireSurplus takes idle instances. Beyond what rights and room allow it also takes those that streams fill, which need never fall idle.
 func (p *Pool) retireSurplus(want int) {
 	for p.ready > want && len(p.idle) > 0 {
-		p.Retire(slices.MinFunc(p.idle, bySoonestEnd), Surplus, p.room.WhyEnd(p.ready))
+		p.Retire(slices.MinFunc(p.idle, byLeastLoss), Surplus, p.room.WhyEnd(p.ready))
 	}
 	if p.mayKeepAll() {
 		return

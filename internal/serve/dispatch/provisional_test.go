@@ -74,3 +74,29 @@ func TestReplicasServeThroughAnOutageAndAreReplacedAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaFromBeforeAnOutageIsAskedFirstAndStoppedLast(t *testing.T) {
+	img := smallImage(t)
+	synctest.Test(t, func(t *testing.T) {
+		o := &outage{freezer: newFreezer(t, img, 4), lacking: map[string]bool{}}
+		o.node.Runtime = o
+		source := serverSource("shop", 1).AsCold()
+		p := o.serving(&source, 4)
+		defer time.Sleep(time.Minute) // for the last pause between tries
+		defer p.Shutdown()
+		sound := p.Instances()[0].ID
+		o.last(p, 3, true, 0)
+
+		p.mu.Lock()
+		first := p.rules.TakeIdle()
+		p.rules.Release(first)
+		p.mu.Unlock()
+		if instanceOf(first).ID != sound {
+			t.Error("a request went to a replica that may lack its data")
+		}
+		o.last(p, 4, true, 0) // a newer one is now the warmest
+		if _, _, lacking := o.last(p, 1, true, 0); lacking > 0 {
+			t.Error("a scale-in kept such a replica")
+		}
+	})
+}
