@@ -17,26 +17,23 @@ func (p *Pool) judged(in *instance, lacks string) {
 	p.rules.Judge(&in.Instance, lacks != "")
 	if lacks != "" && !p.retrying {
 		p.retrying = true
-		go p.retryProvisional()
+		p.retryLater(time.Now(), true)
 	}
 }
 
-// retryProvisional ends after a whole pause with no provisional replica, since there may be none between one and its successor.
-func (p *Pool) retryProvisional() {
-	began := time.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for had := true; p.ctx.Err() == nil && (had || p.rules.HasProvisional()); {
-		pause := p.rules.RetryPause(time.Since(began))
-		p.mu.Unlock()
-		select {
-		case <-time.After(pause + rand.N(pause/2)): // so that nodes take turns
-		case <-p.ctx.Done():
-		}
+// retryLater needs mu. The tries end after a whole pause with no provisional replica, since there may be none between one and its successor.
+func (p *Pool) retryLater(began time.Time, hadAny bool) {
+	pause := p.rules.RetryPause(time.Since(began))
+	time.AfterFunc(pause+rand.N(pause/2), func() { // so that nodes take turns
 		p.mu.Lock()
-		had = p.rules.HasProvisional()
-		p.rules.Retry()
-		p.node.Changed(p.function)
-	}
-	p.retrying = false
+		defer p.mu.Unlock()
+		hasAny := p.rules.HasProvisional()
+		if p.retrying = hadAny || hasAny; p.retrying {
+			p.retryLater(began, hasAny)
+		}
+		if hasAny {
+			p.rules.Retry()
+			p.node.Changed(p.function)
+		}
+	})
 }

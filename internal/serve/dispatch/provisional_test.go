@@ -82,7 +82,6 @@ func TestReplicaFromBeforeAnOutageIsAskedFirstAndStoppedLast(t *testing.T) {
 		o.node.Runtime = o
 		source := serverSource("shop", 1).AsCold()
 		p := o.serving(&source, 4)
-		defer time.Sleep(time.Minute) // for the last pause between tries
 		defer p.Shutdown()
 		sound := p.Instances()[0].ID
 		o.last(p, 3, true, 0)
