@@ -219,7 +219,7 @@ func (c *conn) accept(call frame) {
 	}
 	c.mu.Unlock()
 	c.mesh.wakeWatchdog()
-	go c.serve(ctx, call, body)
+	c.mesh.crew.Go(func() { c.serve(ctx, call, body) })
 }
 
 func (c *conn) serve(ctx context.Context, call frame, body Body) {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/peer/transport"
+	"github.com/forktree/forktree/internal/sys/crew"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -59,6 +60,7 @@ type Mesh struct {
 	config Config
 	ctx    context.Context
 	cancel context.CancelFunc
+	crew   *crew.Crew    // serves peers' calls
 	watch  chan struct{} // wakes the watchdog
 
 	draining atomic.Bool  // see Drain
@@ -85,6 +87,7 @@ func New(config Config) *Mesh {
 	}
 	m := &Mesh{config: config, watch: make(chan struct{}, 1), peers: map[string]*peer{}, conns: map[*conn]struct{}{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.crew = crew.New(m.ctx.Done())
 	go m.watchdog()
 	return m
 }
