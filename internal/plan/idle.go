@@ -27,7 +27,21 @@ const (
 	OrderTable
 	SummaryTable
 	PlanTable
+	tables // how many there are
 )
+
+// table returns that of a periodic message.
+func (m *Message) table() (_ Table, isPeriodic bool) {
+	switch {
+	case m.Report != nil:
+		return ReportTable, true
+	case m.Orders != nil:
+		return OrderTable, true
+	case m.SiteReport != nil:
+		return SummaryTable, true
+	}
+	return PlanTable, m.Plan != nil
+}
 
 // Active reports whether the node has traffic or a copy for the function.
 func (r *NodeReport) Active() bool {

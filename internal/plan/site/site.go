@@ -147,6 +147,9 @@ func (p *Planner) HearReport(now time.Duration, before, after *plan.Report) (pre
 // once, and one that has changed within a busy period.
 func (p *Planner) HearPlan(next plan.SitePlan) (pressing, changed bool) {
 	f := p.state(next.Function)
+	if slices.ContainsFunc(next.Import, func(sources []string) bool { return len(sources) == 0 }) {
+		next.Import = nil // it names no source for a stripe
+	}
 	pressing = next.Outlook.Floor != f.plan.Outlook.Floor || next.Unpinned != f.plan.Unpinned || len(next.Import) > len(f.plan.Import) || len(next.Doors) > len(f.plan.Doors)
 	changed = next.Outlook != f.plan.Outlook || len(next.Give) > 0 || len(next.Spill) != len(f.plan.Spill) || len(next.Further) != len(f.plan.Further) ||
 		!slices.EqualFunc(next.Import, f.plan.Import, slices.Equal)
