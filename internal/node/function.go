@@ -72,6 +72,7 @@ func (l *loop) syncMembers(view *catalog.View) {
 	}
 	l.neighbours = neighbours(view.Members, l.Name)
 	l.members, l.fleet = view.Members, plan.NewFleet(siteOf, view.Draining()...)
+	l.codec.SetFleet(l.fleet)
 }
 
 // syncCatalog takes in whatever has changed in the catalog.

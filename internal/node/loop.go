@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math/rand/v2"
@@ -52,6 +53,7 @@ type loop struct {
 	born        time.Time
 	rules       *rules.Node
 	agent       *agent.Agent
+	codec       *plan.Codec
 	fleet       *plan.Fleet
 	members     []catalog.Member // that fleet was made from
 	shared      *dispatch.Node
@@ -69,7 +71,7 @@ type loop struct {
 
 type letter struct {
 	from    string
-	message *plan.Message
+	payload []byte
 }
 
 type roles struct {
@@ -99,17 +101,30 @@ func newLoop(n *node) *loop {
 
 func (l *loop) now() time.Duration { return time.Since(l.born) }
 
-// deliver takes a note from the mesh.
+// deliver takes a note from the mesh. It is decoded on the loop, since buyers' replies wait behind this call.
 func (l *loop) deliver(from string, payload []byte) {
-	message, err := plan.Decode(payload)
-	if err != nil {
-		l.Log.Warn("dropped a planning message", "from", from, "err", err)
-		return
-	}
 	select {
-	case l.inbox <- letter{from, message}:
+	case l.inbox <- letter{from, bytes.Clone(payload)}:
 	default:
 	}
+}
+
+func (l *loop) read(letter letter) {
+	message, answer, err := l.codec.Decode(letter.from, letter.payload)
+	switch {
+	case err != nil:
+		l.Log.Warn("dropped a planning message", "from", letter.from, "err", err)
+	case answer != nil:
+		l.send(letter.from, answer)
+	case message != nil:
+		l.agent.Receive(l.now(), letter.from, message)
+	}
+}
+
+func (l *loop) send(to string, payload []byte) {
+	l.controlMessages.Add(1)
+	l.controlBytes.Add(uint64(len(payload)))
+	l.mesh.Send(to, payload)
 }
 
 // do runs f on the loop, and waits for it.
@@ -141,7 +156,7 @@ func (l *loop) awaitOrders(ctx context.Context) {
 func (l *loop) start(shared *dispatch.Node) {
 	policy := cmp.Or[plan.Policy](l.Hooks.Policy, plan.Default{})
 	shared.Automatic = policy.Automatic()
-	l.shared = shared
+	l.shared, l.codec = shared, plan.NewCodec(rand.Uint32())
 	l.syncMembers(l.catalog.View())
 	l.agent = agent.New(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	l.rules = rules.New(rules.Config{
@@ -163,7 +178,7 @@ func (l *loop) run() {
 		select {
 		case <-timer.C:
 		case letter := <-l.inbox:
-			l.agent.Receive(l.now(), letter.from, letter.message)
+			l.read(letter)
 		case <-l.urgent:
 			l.takeNews()
 			l.rules.Sync(l.now())
@@ -182,8 +197,7 @@ func (l *loop) run() {
 		}
 		// Hear everyone out before judging who has been silent.
 		for range len(l.inbox) {
-			letter := <-l.inbox
-			l.agent.Receive(l.now(), letter.from, letter.message)
+			l.read(<-l.inbox)
 		}
 		l.takeNews()
 		if visited, observed := l.rules.Tick(l.now()); observed {
@@ -229,10 +243,7 @@ func (l *loop) publish(observed []*rules.Function) {
 
 func (l *loop) act(actions agent.Actions) {
 	for _, envelope := range actions.Send {
-		payload := plan.Encode(envelope.Message)
-		l.controlMessages.Add(1)
-		l.controlBytes.Add(uint64(len(payload)))
-		l.mesh.Send(envelope.To, payload)
+		l.send(envelope.To, l.codec.Encode(envelope.To, envelope.Message))
 	}
 	if l.rules.Obey(l.now(), actions.Orders) {
 		l.markOrdered()

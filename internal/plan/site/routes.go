@@ -13,9 +13,30 @@ import (
 // That site may be keeping them from the very same client, and no more can be started.
 const keptForOthers = 2
 
-// routes is the table that every node of the site gets: who has room for its
-// overflow, and how much of that must leave the site.
-func (s *survey) routes() *route.Table {
+// routes returns each member's table.
+func (s *survey) routes() []route.Table {
+	common, places := s.commonRoutes()
+	var ring ring
+	if len(common.Peers) > tuning.PeersOffered {
+		ring = newRing(common.Peers, places)
+	}
+	requests := max(1, s.entry.Once+s.imported.Once)
+	tables := make([]route.Table, len(s.members))
+	for i, n := range s.members {
+		tables[i] = *common
+		if ring.peers != nil {
+			tables[i].Peers = ring.around(n.place(), (n.Entry.Once+n.Imported.Once)/requests)
+		}
+		if n.Lost {
+			tables[i].Further = s.plan.Further
+		}
+	}
+	return tables
+}
+
+// commonRoutes says who has room for the nodes' overflow, and how much of that must leave the site.
+// It also returns the place of each peer in the ring.
+func (s *survey) commonRoutes() (_ *route.Table, places []uint32) {
 	t := &route.Table{Sites: s.plan.Spill, Expecting: s.plan.Expecting, Export: 1, Senders: s.Fleet.Size()}
 	t.Planned = slices.ContainsFunc(t.Sites, func(site route.Site) bool { return site.Weight > route.Standby })
 	excess, spare := s.entry.Sub(s.awaited).Forecast(0)*s.service.Seconds(), 0.0
@@ -44,7 +65,8 @@ func (s *survey) routes() *route.Table {
 		spare += max(0, capacity-own)
 		if instances := max(n.Ready, min(n.target, n.Capacity), btoi(running == 0)); instances > 0 {
 			carries := tuning.Utilization * n.worth() * float64(instances)
-			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: max(carries/10, carries-own), Free: n.Free * btoi(t.SlowRequests)})
+			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: roundWeight(max(carries/10, carries-own)), Free: n.Free * btoi(t.SlowRequests)})
+			places = append(places, n.place())
 		}
 	}
 	if len(s.fn.Calls) > 0 { // sites that are all near their limit would swap requests, which have little time to spare
@@ -54,7 +76,7 @@ func (s *survey) routes() *route.Table {
 		t.Export = max(0, excess) / (max(0, excess) + spare + 1e-9)
 	}
 	t.Expecting = t.Expecting || len(t.Peers)+len(t.Sites) == 0
-	return t
+	return t, places
 }
 
 // plannedExport is the load that the lead has found room for.

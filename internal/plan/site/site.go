@@ -58,6 +58,8 @@ type Node struct {
 	Entries *delta.Receiver[plan.NodeReport] // of all functions; nil if Report has them all
 	Heat    heat.Report                      // from the last report that had any
 	HeatAt  time.Duration
+
+	ringPlace uint32 // see place
 }
 
 // Input is all that a step goes by, beside what the planner remembers.
@@ -105,6 +107,9 @@ func (p *step) log(e event.Event) { p.events = append(p.events, e) }
 // Step plans the input's functions.
 func (p *Planner) Step(in Input) Output {
 	st, out := &step{Planner: p, Input: in}, Output{Orders: make([][]plan.Order, len(in.Nodes))}
+	for i := range out.Orders {
+		out.Orders[i] = make([]plan.Order, 0, len(in.Functions))
+	}
 	surveys := make([]*survey, len(in.Functions))
 	for i, fn := range in.Functions {
 		surveys[i] = st.survey(fn)

@@ -256,21 +256,16 @@ func (s *survey) decide(orders [][]plan.Order) {
 	s.assignKeeps()
 	s.moveRights()
 	s.trackScaleOut()
-	common, toStay := s.routes(), s.plan.Outlook.Stay
+	routes, toStay := s.routes(), s.plan.Outlook.Stay
 	retrying := slices.IndexFunc(s.members, func(n *surveyed) bool { return n.Stalled }) // which it remains for a while after giving up
 	for i, n := range s.members {
 		outlook := s.plan.Outlook
 		outlook.Retry = outlook.Retry && i == retrying
 		stay := toStay > 0 && n.lone()
 		toStay -= btoi(stay)
-		routes := common
-		if n.Lost {
-			wider := *common
-			wider.Further, routes = s.plan.Further, &wider
-		}
 		orders[n.index] = append(orders[n.index], plan.Order{
 			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
-			Routes: routes, Outlook: outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(), Allotment: n.allotment,
+			Routes: &routes[i], Outlook: outlook, ScaleOut: s.scaleOut, Allowance: n.allowance(), Allotment: n.allotment,
 			Unhurried: s.unhurried(n), Stay: stay,
 		})
 	}

@@ -150,6 +150,13 @@ const (
 	WorthAStart = 1.06
 )
 
+// Requests between a site's nodes. journal/decisions/planning-messages.md has the evidence.
+const (
+	// PeersOffered is how many of its site's nodes one node may send requests to. One with more than its
+	// share of the site's requests is offered PeersMargin times that share of the nodes, if those are more.
+	PeersOffered, PeersMargin = 24, 4
+)
+
 // Requests between sites.
 const (
 	// Utilization is how busy a site's instances may be before it spills.
