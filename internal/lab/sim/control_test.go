@@ -1,74 +1,42 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
-	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
 )
 
-// A controlLoad is the planning messages that one node sent and received.
-type controlLoad struct {
-	messages, bytes int
-	codec           time.Duration // to encode or decode them, on this machine
-}
-
-// controlTraffic plays the scenario, and returns the load over its scored seconds
-// on the busiest node in each role.
-func controlTraffic(t testing.TB, o Options) map[string]controlLoad {
-	w := newWorld(o)
-	loads, roles := map[string]*controlLoad{}, map[string]string{}
-	add := func(node string, bytes int, codec time.Duration) {
-		if loads[node] == nil {
-			loads[node], roles[node] = &controlLoad{}, "member"
+// A packed message builds on the one before, and shares its parts. If a planner or a node changed one that it has sent
+// or read, the two ends would differ from then on.
+func TestNoPlanningMessageIsChangedOnceSentOrRead(t *testing.T) {
+	for _, name := range []string{"chaos-16", "lost-site-chain-6"} {
+		w := newWorld(options(t, name, policy.Default))
+		type copied struct {
+			message *plan.Message
+			named   []byte
 		}
-		l := loads[node]
-		l.messages, l.bytes, l.codec = l.messages+1, l.bytes+bytes, l.codec+codec
-	}
-	w.overhear = func(from *node, sent agent.Envelope) {
-		if !w.Scenario.Score.Contains(w.now - w.zero) {
-			return
+		var kept []copied
+		sorted, _ := cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
+		keep := func(m *plan.Message) {
+			named, _ := sorted.Marshal(m)
+			kept = append(kept, copied{m, named})
 		}
-		began := time.Now()
-		payload := plan.Encode(sent.Message)
-		add(from.name, len(payload), time.Since(began))
-		began = time.Now()
-		if _, err := plan.Decode(payload); err != nil {
-			t.Fatal(err)
+		w.overhear = func(_ *node, sent agent.Envelope) { keep(sent.Message) }
+		w.overhearRead = keep
+		if err := w.play(t.Context()); err != nil || len(kept) < 1000 {
+			t.Fatal(err, len(kept))
 		}
-		add(sent.To, len(payload), time.Since(began))
-		if sent.Message.Plan != nil {
-			roles[from.name] = "lead"
-		} else if sent.Message.Orders != nil && roles[from.name] != "lead" {
-			roles[from.name] = "planner"
-		}
-	}
-	if err := w.play(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	busiest := map[string]controlLoad{}
-	for node, l := range loads {
-		if l.bytes > busiest[roles[node]].bytes {
-			busiest[roles[node]] = *l
-		}
-	}
-	return busiest
-}
-
-func BenchmarkControlTraffic(b *testing.B) {
-	for _, name := range []string{"onsale-100", "onsale-800", "onsale-4000"} {
-		b.Run(name, func(b *testing.B) {
-			o := options(b, name, policy.Default)
-			seconds := (o.Scenario.Score.To - o.Scenario.Score.From).Seconds()
-			for b.Loop() {
-				for role, l := range controlTraffic(b, o) {
-					b.ReportMetric(float64(l.messages)/seconds, role+"-messages/s")
-					b.ReportMetric(float64(l.bytes)/1e3/seconds, role+"-kB/s")
-					b.ReportMetric(l.codec.Seconds()/seconds, role+"-codec-cores")
-				}
+		for _, c := range kept {
+			if now, _ := sorted.Marshal(c.message); !bytes.Equal(now, c.named) {
+				was, _ := cbor.Diagnose(c.named)
+				is, _ := cbor.Diagnose(now)
+				t.Fatalf("in %s, a message was\n%s\nand is now\n%s", name, was, is)
 			}
-		})
+		}
 	}
 }

@@ -10,7 +10,10 @@ import (
 // A loop is the one thread on which a node plans. A turn takes processor time for each message that it reads or
 // writes. The messages that it writes leave when it ends, and those that come meanwhile wait for the next.
 type loop struct {
+	codec            *plan.Codec
 	inbox            []letter
+	outbox           []letter      // of this turn
+	work             time.Duration // likewise
 	woken, stirred   bool
 	changedFunctions []*function
 	changedSnapshots []*snapshot
@@ -22,8 +25,8 @@ type loop struct {
 const inboxSize = 1024
 
 type letter struct {
-	from    string
-	message *plan.Message
+	node    string // the other one
+	payload []byte
 }
 
 // wake asks for a report at once.
@@ -43,9 +46,9 @@ func (d *deployment) changed() {
 	d.turnBy(d.now)
 }
 
-func (n *node) receive(from string, m *plan.Message) {
+func (n *node) receive(from string, payload []byte) {
 	if len(n.inbox) < inboxSize {
-		n.inbox = append(n.inbox, letter{from, m})
+		n.inbox = append(n.inbox, letter{from, payload})
 	}
 	n.turn()
 }
@@ -78,8 +81,10 @@ func (n *node) turn() {
 func (n *node) decide() agent.Actions {
 	now := n.age()
 	for _, l := range n.inbox {
-		n.agent.Receive(now, l.from, l.message)
+		n.read(now, l)
 	}
+	clear(n.inbox)
+	n.inbox = n.inbox[:0]
 	n.takeNews()
 	if n.woken {
 		n.woken = false
@@ -98,6 +103,22 @@ func (n *node) decide() agent.Actions {
 	return actions
 }
 
+func (n *node) read(now time.Duration, l letter) {
+	message, answer, err := n.codec.Decode(l.node, l.payload)
+	n.work += n.Costs.noteCPU(message)
+	switch {
+	case err != nil:
+		panic(err) // the simulated network spoils nothing
+	case answer != nil:
+		n.outbox = append(n.outbox, letter{l.node, answer})
+	case message != nil:
+		if n.overhearRead != nil {
+			n.outside(func() { n.overhearRead(message) })
+		}
+		n.agent.Receive(now, l.node, message)
+	}
+}
+
 func (n *node) takeNews() {
 	for _, f := range n.changedFunctions {
 		n.rules.Touch(f.Name)
@@ -109,12 +130,15 @@ func (n *node) takeNews() {
 }
 
 func (n *node) endTurn(actions agent.Actions) {
-	n.chargeTurn(actions.Send)
-	clear(n.inbox)
-	n.inbox = n.inbox[:0]
-	if len(actions.Send) > 0 {
-		n.inSite(n.busyUntil, taskFunc(func() { n.send(actions.Send) }))
+	for _, envelope := range actions.Send {
+		n.outbox = append(n.outbox, letter{envelope.To, n.codec.Encode(envelope.To, envelope.Message)})
+		n.work += n.Costs.noteCPU(envelope.Message)
 	}
+	n.chargeTurn(n.work)
+	if letters := n.outbox; len(letters) > 0 {
+		n.inSite(n.busyUntil, taskFunc(func() { n.send(actions.Send, letters) }))
+	}
+	n.outbox, n.work = nil, 0
 	for _, e := range actions.Events {
 		n.log(e)
 	}
@@ -126,14 +150,7 @@ func (n *node) endTurn(actions agent.Actions) {
 }
 
 // chargeTurn does not make the loop queue behind requests, since the kernel gives its thread a share of the cores.
-func (n *node) chargeTurn(sent []agent.Envelope) {
-	var work time.Duration
-	for _, l := range n.inbox {
-		work += n.Costs.noteCPU(l.message)
-	}
-	for _, envelope := range sent {
-		work += n.Costs.noteCPU(envelope.Message)
-	}
+func (n *node) chargeTurn(work time.Duration) {
 	if work == 0 {
 		return
 	}
@@ -144,12 +161,14 @@ func (n *node) chargeTurn(sent []agent.Envelope) {
 	}
 }
 
-func (n *node) send(envelopes []agent.Envelope) {
+func (n *node) send(envelopes []agent.Envelope, letters []letter) {
 	for _, envelope := range envelopes {
 		if n.overhear != nil {
 			n.outside(func() { n.overhear(n, envelope) })
 		}
-		n.sendNote(envelope.To, envelope.Message)
+	}
+	for _, l := range letters {
+		n.sendNote(l.node, l.payload)
 	}
 }
 
@@ -157,13 +176,10 @@ func (c *Costs) noteCPU(m *plan.Message) time.Duration {
 	return c.NoteCPU + time.Duration(entries(m))*c.EntryCPU
 }
 
-func (c *Costs) noteBytes(m *plan.Message) float64 {
-	return c.NoteBytes + float64(entries(m))*c.EntryBytes
-}
-
 // entries counts the functions that a message is about.
 func entries(m *plan.Message) int {
 	switch {
+	case m == nil:
 	case m.Report != nil:
 		return len(m.Report.Functions)
 	case m.Orders != nil:

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
@@ -24,7 +23,7 @@ const (
 type peer struct {
 	conn     *conn
 	dialling bool
-	waiting  []*plan.Message
+	waiting  [][]byte
 	redial   time.Duration
 	dialAt   time.Duration
 }
@@ -61,19 +60,19 @@ func (n *node) usable(name string) bool {
 func (n *node) connect(name string) { n.sendNote(name, nil) }
 
 // sendNote passes a message on, or drops it. With none, it only connects.
-func (n *node) sendNote(name string, m *plan.Message) {
+func (n *node) sendNote(name string, payload []byte) {
 	p := n.peer(name)
 	if p.conn != nil {
-		if p.conn.keepInTouch(); m != nil {
-			p.conn.note(m)
+		if p.conn.keepInTouch(); payload != nil {
+			p.conn.note(payload)
 		}
 		return
 	}
 	if !p.dialling && n.now < p.dialAt {
 		return
 	}
-	if m != nil {
-		p.waiting = append(p.waiting[max(0, len(p.waiting)+1-maxWaitingNotes):], m)
+	if payload != nil {
+		p.waiting = append(p.waiting[max(0, len(p.waiting)+1-maxWaitingNotes):], payload)
 	}
 	if !p.dialling {
 		n.dialPeer(p, n.named[name])
@@ -112,16 +111,16 @@ func (c *conn) accept() {
 	p := n.peer(c.other.node.name)
 	waiting := p.waiting
 	p.conn, p.waiting, p.redial, c.heardAt = c, nil, 0, n.now
-	for _, m := range waiting {
-		c.note(m)
+	for _, payload := range waiting {
+		c.note(payload)
 	}
 }
 
-func (c *conn) note(m *plan.Message) {
+func (c *conn) note(payload []byte) {
 	n, to := c.node, c.other.node
-	c.send(n.Costs.noteBytes(m), taskFunc(func() {
+	c.send(n.Costs.NoteBytes+float64(len(payload)), taskFunc(func() {
 		if c.other.hear() {
-			to.receive(n.name, m)
+			to.receive(n.name, payload)
 		}
 	}))
 }

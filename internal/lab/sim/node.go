@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/instances"
@@ -72,7 +73,7 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	n := &node{
 		world: w, machine: m, clock: m.site.clock, life: m.lives, born: w.now,
 		random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
-		loop:   loop{timerAt: never}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode},
+		loop:   loop{timerAt: never, codec: plan.NewCodec(uint32(m.lives) << 24)}, room: allot.Room{Free: w.Scenario.Fleet.InstancesPerNode},
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
 	if m.node, n.unconfirmed = n, unconfirmed; unconfirmed {

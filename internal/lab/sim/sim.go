@@ -76,6 +76,7 @@ type world struct {
 	unfinished int // events
 
 	overhear     func(from *node, sent agent.Envelope) // if set, sees every planning message
+	overhearRead func(*plan.Message)                   // likewise, as its receiver has decoded it
 	steer        func(*scenario.Arrival)               // if set, may change where a buyer enters
 	clientOf     func(scenario.Arrival) fair.Client    // if set, tells buyers apart; those of a bench run have one address
 	overseeEnd   func(*buyer, result)                  // if set, sees every buyer as it is scored

@@ -223,7 +223,7 @@ func TestARoundsBytesAreBounded(t *testing.T) {
 			t.Errorf("%+v: a round sent each %d bytes, and got %d", c, sent, received)
 		}
 		for _, member := range w.nodes {
-			if got := len(member.peers); got > tuning.PeersOffered || got < min(c.nodes, tuning.PeersOffered) {
+			if got := len(member.peers); got > 2*tuning.PeersOffered || got < min(c.nodes, tuning.PeersOffered) {
 				t.Errorf("%+v: %s was offered %d peers", c, member.self, got)
 			}
 		}

@@ -46,7 +46,7 @@ func newRing(peers []route.Peer, places []uint32) ring {
 	return r
 }
 
-// around returns the peers for a node that has the given share of the site's requests. One with many needs more than its
+// around returns the peers for a node whose requests take the given share of the site. One with many needs more than its
 // neighbours. And free lanes may be too few for each stretch to have any, so the next ones beyond it are added.
 func (r ring) around(place uint32, share float64) []route.Peer {
 	size := len(r.places)

@@ -20,7 +20,9 @@ func (s *survey) routes() []route.Table {
 	if len(common.Peers) > tuning.PeersOffered {
 		ring = newRing(common.Peers, places)
 	}
-	requests := max(1, s.entry.Once+s.imported.Once)
+	// A node's share is of what the site can carry, or of all its requests if those are more.
+	carried := float64(s.total(func(n *surveyed) int { return max(n.Ready, min(n.target, n.Capacity)) })) / s.service.Seconds()
+	requests := max(1, carried, s.entry.Once+s.imported.Once)
 	tables := make([]route.Table, len(s.members))
 	for i, n := range s.members {
 		tables[i] = *common

@@ -152,8 +152,8 @@ const (
 
 // Requests between a site's nodes. journal/decisions/planning-messages.md has the evidence.
 const (
-	// PeersOffered is how many of its site's nodes one node may send requests to. One with more than its
-	// share of the site's requests is offered PeersMargin times that share of the nodes, if those are more.
+	// PeersOffered is how many of its site's nodes one node may send requests to. One with many
+	// requests is offered PeersMargin times the nodes that they would keep busy, if those are more.
 	PeersOffered, PeersMargin = 24, 4
 )
 
