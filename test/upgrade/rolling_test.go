@@ -1,10 +1,12 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -50,8 +52,15 @@ func sell(t *testing.T, gateway string, answers *atomic.Int64) (stop func()) {
 	return stop
 }
 
-func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
-	old := startRelease(t, "a219218a")
+func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) { upgradeUnderLoad(t, "a219218a") }
+
+// The first node plans the site and the last leads, so each kind of planning message passes between the versions.
+func TestRollingUpgradeFromTheLastReleaseLosesNoRequest(t *testing.T) {
+	upgradeUnderLoad(t, "c03f4e22")
+}
+
+func upgradeUnderLoad(t *testing.T, commit string) {
+	old := startRelease(t, commit)
 	current := old.upgraded()
 	old.setSecret("key", "sesame")
 	old.deployGreeter("greeter", "min: 3", "Hello")
@@ -93,6 +102,11 @@ func TestRollingUpgradeUnderLoadLosesNoRequest(t *testing.T) {
 	sellMore()
 	t.Logf("%d requests were answered", answers.Load())
 
+	for _, node := range current.cluster.Nodes {
+		if log, _ := os.ReadFile(node.LogPath()); bytes.Contains(log, []byte("dropped a planning message")) {
+			t.Errorf("%s could not read a planning message", node.Name)
+		}
+	}
 	if status := current.run("status"); strings.Count(status, " "+version.String()+" ") != len(current.cluster.Nodes) {
 		t.Errorf("not every node is of version %s:\n%s", version.String(), status)
 	}
