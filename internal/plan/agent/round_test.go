@@ -98,6 +98,7 @@ func (w *busyFleet) newNode(name string) *busyNode {
 	random := rand.New(rand.NewPCG(1, uint64(crc32.ChecksumIEEE([]byte(name)))))
 	n := &busyNode{Agent: New(name, w.fleet, plan.Default{}, random), codec: plan.NewCodec(0), peers: map[string]bool{}}
 	n.SetFunctions(w.functions)
+	n.Wake(0) // as its first request would
 	return n
 }
 

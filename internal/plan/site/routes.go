@@ -21,8 +21,8 @@ func (s *survey) routes() []route.Table {
 		ring = newRing(common.Peers, places)
 	}
 	// A node's share is of what the site can carry, or of all its requests if those are more.
-	carried := float64(s.total(func(n *surveyed) int { return max(n.Ready, min(n.target, n.Capacity)) })) / s.service.Seconds()
-	requests := max(1, carried, s.entry.Once+s.imported.Once)
+	instances := max(1, len(common.Peers), s.total(func(n *surveyed) int { return n.Ready }))
+	requests := max(float64(instances)/s.service.Seconds(), s.entry.Once+s.imported.Once)
 	tables := make([]route.Table, len(s.members))
 	for i, n := range s.members {
 		tables[i] = *common
