@@ -16,7 +16,8 @@ import (
 
 // A Message goes from one agent to another, and has one field set. Any message
 // may be lost or late: each states all of what is active, and the next replaces it. Idle
-// functions are sent when they change; see package delta. Nobody changes a message once it is sent.
+// functions are sent when they change; see package delta. On the wire a field costs only when it
+// changes; see Codec. So fields are plain data, and nobody changes a message once it is sent or read.
 type Message struct {
 	Report     *Report     // member to planner
 	Orders     *Orders     // planner to member
