@@ -74,6 +74,7 @@ func (c *client) serveHTTP2() {
 		}
 	}
 	h.sayWhy(err)
+	c.left = err == io.EOF
 }
 
 func newH2Conn(c *client) *h2Conn {

@@ -52,6 +52,7 @@ type Server struct {
 	hangUps    *hangUpPoller
 	handshakes *handshakePacer
 	crew       *crew
+	closer     closer
 	budget     *Budget
 	draining   atomic.Bool
 	// finishing counts the answers in pieces, and the requests that go on after those, apart from their connections.
@@ -145,6 +146,7 @@ type client struct {
 	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
 	used    bool           // it has carried a request in HTTP/1
 	watched uint64         // its id at the hangUpPoller, once it is used
+	left    bool           // it has closed the connection between requests
 	unkept  bool           // it ends with its first answer, for want of room
 	preface []byte         // if it has turned out to speak HTTP/2, all that was read until then
 
@@ -187,7 +189,12 @@ func (s *Server) ownerOf(peer address) *share {
 }
 
 func (c *client) close() {
-	c.conn.Close()
+	if c.left {
+		_ = c.socket.CloseWrite() // so that the client sees no delay
+		c.server.closer.closeSoon(c.conn)
+	} else {
+		c.conn.Close()
+	}
 	c.server.budget.close(c.account)
 }
 
@@ -207,6 +214,7 @@ func (c *client) serve() {
 			if uses == 0 && errors.Is(err, os.ErrDeadlineExceeded) && !c.server.draining.Load() && !c.account.wasShed() {
 				c.dismiss()
 			}
+			c.left = err == io.EOF
 			return
 		}
 		if open, answered := c.serveArrived(); !open {

@@ -93,10 +93,11 @@ type accepted struct {
 func (a *accepted) LocalAddr() net.Addr  { return a.listener }
 func (a *accepted) RemoteAddr() net.Addr { return a.peer }
 
-func (a *accepted) CloseWrite() (err error) {
+func (a *accepted) CloseWrite() error {
+	var errno syscall.Errno
 	raw, _ := a.SyscallConn() // fails only for a nil file
-	if closed := raw.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) }); closed != nil {
-		return closed
+	if err := raw.Control(func(fd uintptr) { _, _, errno = unix.RawSyscall(unix.SYS_SHUTDOWN, fd, unix.SHUT_WR, 0) }); err != nil || errno == 0 {
+		return err
 	}
-	return os.NewSyscallError("shutdown", err)
+	return os.NewSyscallError("shutdown", errno)
 }
