@@ -39,7 +39,7 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.IntVar(&l.room, "room", 8, "most instances on a node, of all functions together")
 	flags.IntVar(&l.slots, "slots", depot.DefaultSlots, "most lazy links that a node has at once")
-	flags.IntVar(&l.waiting, "waiting", 2, "blank processes that a node keeps ready to become instances")
+	flags.IntVar(&l.waiting, "waiting", 4, "blank processes that a node keeps ready to become instances")
 	// A limit ends one instance before the machine runs short: under 512 MB, a request that had taken 1.9 GB gets 502. It is
 	// off because only the operator knows what the machine can spare. Set it in production. See journal/decisions/bounds.md.
 	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")

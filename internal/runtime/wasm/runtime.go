@@ -56,6 +56,7 @@ type wasmRuntime struct {
 	code      codeCache
 	compilers chan struct{} // holds one value for each Prepare that runs
 	waiting   chan *process // each keeper offers one
+	starts    poll.Burst
 
 	ctx     context.Context // ends at Close, and every process with it
 	cancel  context.CancelFunc
@@ -103,7 +104,7 @@ func (r *wasmRuntime) Close() error {
 
 func (r *wasmRuntime) keepOneWaiting() {
 	const (
-		refillDelay = 20 * time.Millisecond // the clone that was just made needs the processor more
+		refillDelay = 250 * time.Millisecond // after the last start, since a wave of them needs the processors more
 		retryDelay  = time.Second
 	)
 	for r.ctx.Err() == nil {
@@ -111,7 +112,7 @@ func (r *wasmRuntime) keepOneWaiting() {
 		if p, err := r.spawn(); err == nil {
 			select {
 			case r.waiting <- p:
-				delay = refillDelay
+				delay = 0
 			case <-p.gone:
 				p.closeUnused()
 			}
@@ -119,11 +120,13 @@ func (r *wasmRuntime) keepOneWaiting() {
 			r.log.Warn("cannot start a waiting process", "error", err)
 		}
 		poll.Sleep(r.ctx, delay)
+		r.starts.AwaitEnd(r.ctx.Done(), refillDelay)
 	}
 }
 
 // blank returns a process that has not been given anything yet.
 func (r *wasmRuntime) blank() (*process, error) {
+	r.starts.Extend()
 	select {
 	case p := <-r.waiting:
 		return p, nil

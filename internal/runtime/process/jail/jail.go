@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // shown is what a function sees of the machine, read-only.
@@ -63,6 +64,7 @@ type Jail struct {
 	Root *os.Root
 
 	hasImage bool
+	opens    poll.Burst
 
 	calls  chan func() // run on the thread that lives in the folder
 	closed chan struct{}

@@ -6,8 +6,8 @@ import (
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// refillDelay keeps the making of a spare out of the way of the clone that took the last.
-const refillDelay = 100 * time.Millisecond
+// refillDelay keeps the making of spares out of the way of a wave of clones. It counts from the last.
+const refillDelay = 500 * time.Millisecond
 
 // KeepSpares has the jail keep so many cells ready for Open, each with its namespaces,
 // its cgroup and a running warden, but nothing of any snapshot's memory. Only the first
@@ -34,10 +34,7 @@ func (j *Jail) offerSpares(to chan<- *Cell) {
 		}
 		select {
 		case to <- c:
-			select {
-			case <-time.After(refillDelay):
-			case <-j.closed:
-			}
+			j.opens.AwaitEnd(j.closed, refillDelay)
 		case <-j.closed:
 			c.Close()
 			return
@@ -47,6 +44,7 @@ func (j *Jail) offerSpares(to chan<- *Cell) {
 
 // blankCell returns a spare cell, or else a new one.
 func (j *Jail) blankCell() (*Cell, error) {
+	j.opens.Extend()
 	j.mu.Lock()
 	spares := j.spares
 	j.mu.Unlock()
