@@ -67,7 +67,7 @@ func (p *problem) writeWithRetry(x *Exchange, requestID abi.Field, seconds int) 
 		x.answer(abi.Response{Status: http.StatusOK}, append(p.forGRPC(mediaType, seconds), requestID)...)
 		return
 	}
-	header := []abi.Field{{Name: "Content-Type", Value: "application/problem+json"}}
+	header := append(make([]abi.Field, 0, 2), abi.Field{Name: "Content-Type", Value: "application/problem+json"})
 	if p.status == http.StatusTooManyRequests {
 		header = append(header, abi.Field{Name: "Retry-After", Value: strconv.Itoa(seconds)})
 	}
@@ -75,14 +75,27 @@ func (p *problem) writeWithRetry(x *Exchange, requestID abi.Field, seconds int) 
 		x.answer(abi.Response{Status: p.status, Header: header[1:]}, requestID, abi.Field{Name: problemHeader, Value: p.code})
 		return
 	}
-	body, _ := json.Marshal(struct { // strings, a number and a truth value cannot fail
-		Type       string `json:"type"`
-		Title      string `json:"title"`
-		Status     int    `json:"status"`
-		Code       string `json:"code"`
-		Detail     string `json:"detail"`
-		MayHaveRun bool   `json:"may_have_run"`
-		RequestID  string `json:"request_id"`
-	}{"about:blank", http.StatusText(p.status), p.status, p.code, p.detail, p.mayHaveRun, requestID.Value})
-	x.answer(abi.Response{Status: p.status, Header: header, Body: append(body, '\n')}, requestID)
+	x.answer(abi.Response{Status: p.status, Header: header, Body: p.document(requestID.Value)}, requestID)
+}
+
+// document is the problem in JSON. A flood is mostly refusals, and reflection would be a tenth of the gateway's work on each.
+func (p *problem) document(requestID string) []byte {
+	b := make([]byte, 0, 160+len(p.detail)+len(requestID))
+	b = appendJSON(append(b, `{"type":"about:blank","title":`...), http.StatusText(p.status))
+	b = strconv.AppendInt(append(b, `,"status":`...), int64(p.status), 10)
+	b = appendJSON(append(b, `,"code":`...), p.code)
+	b = appendJSON(append(b, `,"detail":`...), p.detail)
+	b = strconv.AppendBool(append(b, `,"may_have_run":`...), p.mayHaveRun)
+	b = appendJSON(append(b, `,"request_id":`...), requestID)
+	return append(b, "}\n"...)
+}
+
+func appendJSON(dst []byte, text string) []byte {
+	for _, c := range []byte(text) {
+		if c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
+			quoted, _ := json.Marshal(text) // a string cannot fail
+			return append(dst, quoted...)
+		}
+	}
+	return append(append(append(dst, '"'), text...), '"')
 }
