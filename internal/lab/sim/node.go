@@ -162,6 +162,7 @@ func (n *node) measureCores() {
 func (n *node) kill() {
 	n.dead, n.machine.node, n.postponed = true, nil, nil
 	n.excuseScaleOuts()
+	n.countStranded(false)
 	for _, b := range n.clients {
 		n.attemptEnded(b, entryLost, n.now)
 	}
@@ -187,6 +188,9 @@ func (n *node) pause() {
 }
 
 func (n *node) resume() {
+	if n.paused && !n.dead {
+		n.countStranded(true)
+	}
 	n.paused = false
 	for _, t := range n.postponed {
 		n.schedule(n.now, n, t)

@@ -136,6 +136,9 @@ func (w *world) judgeReady(f *function, began time.Duration, ready int) {
 // judgeEnd scores the buyers who are still waiting. Only a frozen node may keep one.
 func (w *world) judgeEnd() {
 	for n := range w.nodes {
+		if n.paused {
+			n.countStranded(false)
+		}
 		for _, b := range n.clients {
 			w.unscored--
 			w.tally.Add(b.Function, b.Site, b.Due, 0, report.Unanswered)
