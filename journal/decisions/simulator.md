@@ -128,6 +128,28 @@ At the default costs the on-sales still lose nothing. The bursts lose a little m
 three seeds went from 2.06 to 2.21% for `burst-16`, 2.93 to 3.13% for `orphans-16` and 7.23 to 7.44% for `burst-800`. The table of
 runs on one machine, above, is from before these changes.
 
+## Beside the runs at full size
+
+With the probes' costs, the simulator of c03f4e22 lost nothing of `full/sale-800`, where 200 machines lost 0.62%. It knew neither how
+busy the cores were, nor that the hosts withheld 11% of them, unevenly. That run's files were not kept, so we rebuilt its machines
+from its published figures: two cores for each node, of which 45 machines lost from 20% up, 33% on average, and the others under 9%.
+The shape of that tail is our guess. The real cores worked for 52% of the time that they had. Each cell is one run of that simulator.
+
+| Speed | Withheld | Cores busy | `sale-800`: lost; typical; slowest 1% | `site-lost-800` |
+|---|---|---|---|---|
+| The real runs | | 52% | 0.62%; 7.5; 175 ms | 10.4%; 51; 509 ms |
+| 0.8 | unevenly | 38% | 0.0003%; 3.9; 20 ms | |
+| 0.58 | evenly | 49% | 0.006%; 4.5; 71 ms | |
+| **0.58** | **unevenly** | **51%** | **0.46%; 7.0; 142 ms** | **11.6%; 94; 199 ms** |
+| 0.53 | evenly | 55% | 0.19%; 18; 169 ms | |
+| 0.53 | unevenly | 56% | 5.4%; 53; 197 ms | 15.8%; 123; 202 ms |
+
+With the cores as busy as they were, it is 26% low on the sale and 11% high on the lost site. Both the speed and the uneven tail are
+needed. But five points of processor time make ten times the sale's loss, and we had seen the row for 0.53 before we tried 0.58. So
+that agreement is partly luck: the simulator finds the cliff, and cannot say how far over it a run will be.
+
+`sim --like` now makes this fit from a fleet's report, by processor time alone. No constant of the model was changed.
+
 ## Random fault schedules
 
 Every run checks the quota at each fork, the ledger's sum at each gift, links at each grant, that each request has one

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
@@ -47,7 +48,7 @@ func WorkBetween(first, last report.NodeWork, cores host.CPUUse) report.NodeWork
 		Roles:   first.Roles,
 		Entered: max(0, last.Entered-first.Entered), Forwarded: max(0, last.Forwarded-first.Forwarded), Executed: max(0, last.Executed-first.Executed),
 		CPUSeconds: max(0, last.CPUSeconds-first.CPUSeconds), QueuedSeconds: max(0, last.QueuedSeconds-first.QueuedSeconds),
-		WithheldPct: 100 * score.Ratio(cores.Withheld, cores.All()),
+		Cores: float64(runtime.NumCPU()), WithheldPct: 100 * score.Ratio(cores.Withheld, cores.All()),
 	}
 }
 

@@ -1,6 +1,7 @@
 package labcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -45,9 +46,9 @@ Policies:
 	}
 	flags.register(cmd, "-sim")
 	cmd.Flags().StringVar(&flags.costs, "costs", "fleet", "fleet (a machine for each node), one-machine (as in bench), or a YAML file")
-	// This makes a simulated run comparable with a real one on one machine, and is off because it needs that run's report.
+	// This makes a simulated run comparable with a real one, and is off because it needs that run's report.
 	// Use it to check the simulator; journal/decisions/simulator.md has such pairs.
-	cmd.Flags().StringVar(&flags.like, "like", "", "share this machine's cores, as many as the bench run of this report.json had to itself")
+	cmd.Flags().StringVar(&flags.like, "like", "", "take the cores that the run of this report.json had; for a fleet's, also fit their speed, in up to four more runs")
 	// A trace shows what each site did, and when. It is off because the report is usually enough; its cost was not measured.
 	// Use it to explain a loss. See journal/decisions/simulator.md.
 	cmd.Flags().BoolVar(&flags.trace, "trace", false, "also write events.jsonl, and trace.csv with each site's state every 100 ms")
@@ -62,7 +63,7 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 	if o.Policy.Replicas {
 		return errors.New("replicas are real processes, so only bench and fleet run them; --policy cold models them")
 	}
-	if o.Costs, err = loadCosts(flags); err != nil {
+	if o.Costs, err = loadCosts(cmd.Context(), o, flags); err != nil {
 		return err
 	}
 	if err := o.Costs.For(flags.runtime).Write(filepath.Join(flags.out, "costs.yaml")); err != nil {
@@ -101,7 +102,7 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 	return summarize(cmd, result, flags.out)
 }
 
-func loadCosts(flags simFlags) (sim.Costs, error) {
+func loadCosts(ctx context.Context, o sim.Options, flags simFlags) (sim.Costs, error) {
 	costs, err := sim.LoadCosts(flags.costs)
 	if err != nil || flags.like == "" {
 		return costs, err
@@ -109,6 +110,9 @@ func loadCosts(flags simFlags) (sim.Costs, error) {
 	run, err := report.Read(flags.like)
 	if err != nil {
 		return costs, err
+	}
+	if o.Costs = costs; run.Testbed == report.ManyMachines {
+		return sim.FitFleet(ctx, o, run)
 	}
 	return costs.Like(run, runtime.NumCPU())
 }

@@ -109,6 +109,7 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 	if o.Time != nil {
 		cpu, each := o.Time.CPU, func(seconds float64) float64 { return microsEach(seconds, all.Offered()) }
 		r.Host.CPUMicrosPerRequest = RequestCost{Nodes: each(cpu.Nodes), Instances: each(cpu.Instances), Lab: each(cpu.Lab), Other: each(cpu.Other)}
+		r.Host.WorkedPct, r.Host.Nodes = 100*(1-score.Ratio(cpu.Idle+cpu.Disk, cpu.All()-cpu.Withheld)), o.Time.Nodes
 		r.TimeTable = writeTimeTable(s, r, o, t.Losses)
 	}
 	return r

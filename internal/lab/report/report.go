@@ -200,6 +200,9 @@ type Host struct {
 	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
 	// CPUMicrosPerRequest divides the same window's time by all requests that buyers offered in it.
 	CPUMicrosPerRequest RequestCost `json:"cpu_us_per_request,omitzero"`
+	// WorkedPct is the share of the time that the hosts did not withhold in which the cores ran something.
+	WorkedPct float64             `json:"worked_pct,omitempty"`
+	Nodes     map[string]NodeWork `json:"nodes,omitempty"`
 }
 
 // A RequestCost is in microseconds of a core. Time that the host withheld is in none of its parts.

@@ -21,6 +21,7 @@ type NodeWork struct {
 
 	CPUSeconds    float64 `json:"cpu_s"`        // with its instances
 	QueuedSeconds float64 `json:"queued_s"`     // its own threads' wait for a core
+	Cores         float64 `json:"cores"`        // that it may use; on one machine, all nodes share them
 	WithheldPct   float64 `json:"withheld_pct"` // of its cores' time, by their host
 }
 
@@ -61,11 +62,12 @@ func typicalWork(nodes map[string]NodeWork, outages Outages) NodeWork {
 }
 
 // whyBehind names the first way in which a node differs from the typical one. One that does not was held up by others.
-func (t *timeTable) whyBehind(node string) (reason, detail string) {
+// A fault counts only if it came by doneS.
+func (t *timeTable) whyBehind(node string, doneS float64) (reason, detail string) {
 	site, _, _ := strings.Cut(node, "-")
 	for _, e := range t.r.Events {
-		if slices.Contains(e.Hit, node) || slices.Contains(e.Hit, site) {
-			if detail = fmt.Sprintf("%s at %.1f s", e.Do, e.AtS); scenario.Action(e.Do) == scenario.Starve {
+		if atS := e.AtS - t.r.ScoreS[0]; atS <= doneS && (slices.Contains(e.Hit, node) || slices.Contains(e.Hit, site)) {
+			if detail = fmt.Sprintf("%s at %.1f s", e.Do, atS); scenario.Action(e.Do) == scenario.Starve {
 				return starved, detail
 			}
 			return byFault, detail
@@ -93,10 +95,16 @@ func (t *timeTable) whyBehind(node string) (reason, detail string) {
 }
 
 // writeStragglers counts the nodes by why they were behind, and shows the first few beside the typical node.
-func (t *timeTable) writeStragglers(nodes []string, column string, figure func(node string) string) {
+func (t *timeTable) writeStragglers(nodes []string, doneS map[string]float64, column string, figure func(node string) string) {
 	counts := map[string]int{}
+	why := func(node string) (reason, detail string) {
+		if at, known := doneS[node]; known {
+			return t.whyBehind(node, at)
+		}
+		return t.whyBehind(node, unfinished)
+	}
 	for _, node := range nodes {
-		reason, _ := t.whyBehind(node)
+		reason, _ := why(node)
 		counts[reason]++
 	}
 	var reasons []string
@@ -114,7 +122,7 @@ func (t *timeTable) writeStragglers(nodes []string, column string, figure func(n
 		if w.Machine != "" {
 			name += " on " + w.Machine
 		}
-		reason, detail := t.whyBehind(node)
+		reason, detail := why(node)
 		row(name, figure(node), strings.TrimSuffix(reason+": "+detail, ": "), w)
 	}
 	row("The median node", "", "", t.typical)

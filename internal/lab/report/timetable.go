@@ -72,7 +72,7 @@ func writeTimeTable(s *scenario.Scenario, r *Report, o Observations, losses Loss
 	if slowest.by(1) > 0 {
 		t.say("## Why the last were last")
 		t.say("The slowest phase was \"%s\". This is its last tenth.", slowest.name)
-		t.writeStragglers(slowest.tail(), "Done", func(node string) string { return t.moment(slowest.doneS[node]) })
+		t.writeStragglers(slowest.tail(), slowest.doneS, "Done", func(node string) string { return t.moment(slowest.doneS[node]) })
 	}
 	return t.String()
 }
@@ -202,7 +202,7 @@ func (t *timeTable) writeLosses(losses Losses) {
 	if len(byNode) > 0 {
 		most := holding(byNode, 0.9)
 		t.say("They entered at %d nodes. %d of those had 90%% of them.", len(byNode), len(most))
-		t.writeStragglers(most, "Of the lost", func(node string) string { return percent(byNode[node], lost) })
+		t.writeStragglers(most, nil, "Of the lost", func(node string) string { return percent(byNode[node], lost) })
 	}
 }
 
