@@ -40,6 +40,20 @@ func followCallers(surveys []*survey) {
 	}
 }
 
+// wakeCallees starts a quiet chain all at once. Each link would otherwise wait for the one above to start and call it.
+func (p *step) wakeCallees(surveys []*survey) {
+	for callee := range p.calleesOf(surveys, (*survey).wakes) {
+		p.state(callee).activeAt = p.Now
+	}
+}
+
+// wakes reports whether requests wait for the function's first instance in the site.
+func (s *survey) wakes() bool {
+	ready := s.total(func(n *surveyed) int { return n.Ready })
+	starting := s.total(func(n *surveyed) int { return n.Live - n.Stopping - n.Streaming })
+	return ready == 0 && starting > 0 && s.activeAt == s.Now
+}
+
 // unmadeCalls must be called once in each step for each callee. It returns none for a function that is not growing,
 // since one that its quota holds down will make no more calls however many requests it refuses.
 func (s *survey) unmadeCalls(callee string) demand.Trend {

@@ -53,3 +53,36 @@ func TestCalleesArePlannedForTheirCallersDemandWhileItCanGrow(t *testing.T) {
 	expect("while instances start", demand.Trend{Once: 900, Twice: 900}, 3, 1800)
 	expect("at a full quota", demand.Trend{Once: 900, Twice: 900}, 0, 200)
 }
+
+func TestAQuietChainWakesAllAtOnce(t *testing.T) {
+	for what, c := range map[string]struct {
+		checkout plan.NodeReport
+		want     int
+	}{
+		"buyers wait for its first instance": {plan.NodeReport{Local: plan.Local{Live: 1}, Entry: demand.Trend{Once: 5, Twice: 5}}, 1},
+		"it starts for no buyer":             {plan.NodeReport{Local: plan.Local{Live: 1}}, 0},
+		"it runs, and makes no calls":        {plan.NodeReport{Local: plan.Local{Live: 1, Ready: 1}, Entry: demand.Trend{Once: 5, Twice: 5}}, 0},
+	} {
+		in := input("a", plan.Hold{}, map[string]plan.Local{"a0": {}})
+		in.Now, in.Functions, in.Nodes[0].Report.Functions = time.Hour, nil, nil
+		for _, link := range [][]string{{"checkout", "pricing"}, {"pricing", "rates"}, {"rates"}} {
+			in.Functions = append(in.Functions, &plan.Function{Name: link[0], Calls: link[1:], Quota: 4, Idle: time.Minute})
+			report := plan.NodeReport{}
+			if link[0] == "checkout" {
+				report = c.checkout
+			}
+			report.Function = link[0]
+			in.Nodes[0].Report.Functions = append(in.Nodes[0].Report.Functions, report)
+		}
+		in.Deployed = in.Functions
+		planner := New(plan.Default{}, rand.New(rand.NewPCG(1, 2)), nil)
+		st := &step{Planner: planner, Input: in}
+		planner.Step(in)
+		for _, callee := range in.Functions[1:] {
+			s := st.survey(callee)
+			if s.size(); s.want != c.want {
+				t.Errorf("%s: %s is to have %d instances, want %d", what, callee.Name, s.want, c.want)
+			}
+		}
+	}
+}

@@ -115,6 +115,7 @@ func (p *Planner) Step(in Input) Output {
 		surveys[i] = st.survey(fn)
 	}
 	followCallers(surveys)
+	st.wakeCallees(surveys)
 	st.byPriority = slices.Clone(surveys)
 	slices.SortStableFunc(st.byPriority, func(a, b *survey) int { return cmp.Compare(b.fn.Priority, a.fn.Priority) })
 	st.divideRoom(st.byPriority)
