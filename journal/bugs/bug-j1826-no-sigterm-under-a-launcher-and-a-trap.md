@@ -26,3 +26,11 @@ On real nodes, 14 scripts were tried under each of 7 launchers and shells, with 
 the script means to finish, so it is left alone for half of `grace`. A tracer sees no signal that is taken with `sigwait` or a signalfd. So a server with no
 handler for SIGTERM is signalled only after half of `grace`, and that may be its second. While a server under a script ends, its signals
 pass through the warden, and no debugger can attach to it. Where the kernel forbids tracing, all is as before.
+
+**Two plain rules were tried in its place,** against the tests of start scripts, of which the watch passes all. Neither was kept. A lost order can end the
+test's process, so these counts are lower bounds.
+
+| Rule | What failed |
+|---|---|
+| SIGTERM to every process at once | Seven cases. Orders did not arrive, or the server was still running when its `grace` ended. |
+| SIGTERM to the first process and to the listener, and to the rest after half of `grace` | Two cases. A server was stopped before its script's trap had emptied a worker's queue through it. |

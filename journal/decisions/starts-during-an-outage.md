@@ -22,7 +22,17 @@ far, between 2 and 30 s, by the steps of a release. A start that has all its hos
 takes a replica out of service, so it comes four times as seldom, and after at least twenty start times. A load that ends up to 15 s after
 the server is ready is judged too.
 
-On two local nodes, with starts of 0.15 s and an outage of 5 s, every replica had its data 1.7 s after the host was back (one run, when the shortest pause was 1 s).
+**Measured** on three local nodes, one run each. A Node.js server starts in 0.8 s and gets 40 requests a second. Its host answers 503 for 18 s,
+and it is scaled from one replica to four meanwhile. No request was refused in any run.
+
+| The server | Quota | Wrong of 720 during the outage | Wrong of 600 after it | The last wrong one | Starts |
+|---|---|---|---|---|---|
+| shows its price at the sample, before this change | 16 | 501 | 500 | the run's end | 4 |
+| the same, now (two runs) | 16 | 0 | 0 | | 32 |
+| has a sample with no price | 16 | 201 | 25 | 1.8 s after | 16 |
+| the same | 4 | 201 | 107 | 8.0 s after | 6 |
+| only greets the host | 16 | 0 | 0 | | 22 |
+| the same | 4 | 0 | 0 | | 7 |
 
 **Wrong guess.** Go functions were thought to need nothing more. But their trial replicas had never been recorded, and only calls to
 `warmup_hosts` were noted, which a function without `clone:` does not have.
