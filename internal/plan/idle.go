@@ -82,6 +82,14 @@ func (p *SitePlan) IsNews(was *SitePlan) bool {
 	})
 }
 
+// IsNews reports whether the order asks for anything that an earlier one did not. Weights and the fleet's counts drift.
+func (o *Order) IsNews(was *Order) bool {
+	return len(o.Give) > 0 || len(o.Routes.Peers) != len(was.Routes.Peers) || len(o.Routes.Sites) != len(was.Routes.Sites) ||
+		isNews(was, o, func(o *Order) {
+			o.Routes, o.Outlook, o.ScaleOut, o.Allowance.Cores, o.Worth = nil, Outlook{}, nil, 0, 0
+		})
+}
+
 // Stands reports whether the plan holds until another comes, and may be heard any number of times.
 func (p *SitePlan) Stands() bool { return p.Idle && len(p.Give) == 0 }
 

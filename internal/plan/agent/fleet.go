@@ -91,17 +91,20 @@ func (l *lead) hearReport(now time.Duration, from sender, site string, report *p
 
 // meetsHold reports whether a planner's next report brings some function up to its scale request.
 func (l *lead) meetsHold(p *plannerState, next *plan.SiteReport, now time.Duration) bool {
-	return slices.ContainsFunc(next.Functions, func(sum plan.SiteSummary) bool {
-		gained := sum.Ready - p.ready(sum.Function)
-		if gained <= 0 {
-			return false
-		}
+	for i := range next.Functions {
+		sum := &next.Functions[i]
 		short := l.holds.Current(now, sum.Function).Instances
+		if short == 0 || sum.Ready <= p.ready(sum.Function) {
+			continue
+		}
 		for _, other := range l.planners {
 			short -= other.ready(sum.Function)
 		}
-		return short > 0 && gained >= short
-	})
+		if short > 0 && sum.Ready-p.ready(sum.Function) >= short {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *plannerState) ready(function string) int {

@@ -40,8 +40,10 @@ func (m *reporter) stir(now time.Duration) {
 func (m *reporter) report(now time.Duration, seen plan.Observation) {
 	out := m.decisions.Step(m.view(now), seen)
 	period := tuning.IdlePeriod
-	if out.Busy || now < m.alertUntil {
+	if now < m.alertUntil {
 		period = tuning.SitePeriod
+	} else if out.Busy {
+		period = m.steadyPeriod()
 	}
 	m.ran(now, period)
 	m.out.TestSpeed = append(m.out.TestSpeed, out.TestSpeed...)

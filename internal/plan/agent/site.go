@@ -43,6 +43,7 @@ type nodeState struct {
 	heardAt time.Duration
 	reports delta.Receiver[plan.NodeReport]
 	orders  delta.Sender[plan.Order]
+	pace    pace
 }
 
 func newPlanner(a *Agent, now time.Duration) *planner {
@@ -157,7 +158,7 @@ func (p *planner) step(now time.Duration) {
 	for _, n := range live {
 		in.Nodes = append(in.Nodes, &n.Node)
 	}
-	var out site.Output
+	out := site.Output{Orders: make([][]plan.Order, len(live))}
 	if warm {
 		out = p.decide(in, live)
 	} else {
@@ -165,10 +166,8 @@ func (p *planner) step(now time.Duration) {
 	}
 	p.log(out.Events)
 	p.testify(now, out.Events)
-	for _, n := range live {
-		orders := &plan.Orders{Beat: p.beat(now, period, n.Report.HoldStamp)}
-		orders.Delta, orders.Functions = n.orders.Take(now)
-		p.send(now, n.Name, &plan.Message{Orders: orders}, n.via...)
+	for i, n := range live {
+		p.sendOrders(now, period, n, out.Orders[i])
 	}
 	p.distances.probe(now)
 	p.distances.check(now, out.Spill)

@@ -229,6 +229,8 @@ const (
 	SitePeriod  = 25 * time.Millisecond
 	FleetPeriod = 50 * time.Millisecond
 	IdlePeriod  = 500 * time.Millisecond
+	// While a node's traffic changes nothing, its messages are a SitePeriod further apart for each NodesAPeriod of its site.
+	NodesAPeriod, LongestSteadyPeriod = 48, 4 * SitePeriod
 	// StaysAlert is how long a node keeps reporting often after a change.
 	StaysAlert = time.Second
 	// MinGap keeps a run of urgent events from becoming a run of messages.
