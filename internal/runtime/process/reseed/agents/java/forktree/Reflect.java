@@ -24,20 +24,32 @@ public final class Reflect extends ClassValue<Reflect.Members> {
 
     /** Returns null if the target is null, or has no such field. */
     public static Object field(Object target, String name) {
-        if (target == null) {
-            return null;
-        }
         try {
-            Map<String, Field> known = KNOWN.get(target.getClass()).fields;
-            Field field = known.get(name);
-            if (field == null) {
-                field = findField(target.getClass(), name);
-                known.put(name, field);
-            }
-            return field.get(target);
+            return target == null ? null : fieldOf(target, name).get(target);
         } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
             return null;
         }
+    }
+
+    /** Does nothing if the target is null, or has no such field. */
+    public static void setField(Object target, String name, Object value) {
+        try {
+            if (target != null) {
+                fieldOf(target, name).set(target, value);
+            }
+        } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
+            // It is another version.
+        }
+    }
+
+    private static Field fieldOf(Object target, String name) throws NoSuchFieldException {
+        Map<String, Field> known = KNOWN.get(target.getClass()).fields;
+        Field field = known.get(name);
+        if (field == null) {
+            field = findField(target.getClass(), name);
+            known.put(name, field);
+        }
+        return field;
     }
 
     private static Field findField(Class<?> type, String name) throws NoSuchFieldException {
