@@ -90,7 +90,7 @@ func AppendRequest(dst []byte, method, uri, host string, header http.Header, bod
 
 // AppendResponse appends the encoded response to dst.
 func AppendResponse(dst []byte, status int, header http.Header, body []byte) []byte {
-	b := beginHeader(binary.LittleEndian.AppendUint32(dst, uint32(status)))
+	b := BeginResponse(dst, status)
 	b.addHeader(header)
 	return b.End(body)
 }
@@ -104,6 +104,11 @@ type Builder struct {
 // BeginRequest starts to append a request to dst.
 func BeginRequest(dst []byte, method, uri, host string) Builder {
 	return beginHeader(appendString(appendString(appendString(dst, method), uri), host))
+}
+
+// BeginResponse starts to append a response to dst.
+func BeginResponse(dst []byte, status int) Builder {
+	return beginHeader(binary.LittleEndian.AppendUint32(dst, uint32(status)))
 }
 
 func beginHeader(dst []byte) Builder {

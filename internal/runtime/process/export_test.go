@@ -12,7 +12,7 @@ import (
 const DoubtAfter = doubtAfter
 
 func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64) ([]byte, framing, error) {
-	r := newHTTP1Response(from, nil)
+	r := newHTTP1Response(from)
 	defer r.recycle()
 	if err := r.readHead(method, "", ""); err != nil {
 		return nil, r.framing, err

@@ -19,7 +19,10 @@ func (r *response) adoptGRPCStatus(uri string, trailer http.Header) {
 	if r.status != http.StatusOK {
 		return
 	}
-	field := func(name string) string { return cmp.Or(trailer.Get(name), r.header.Get(name)) }
+	field := func(name string) string {
+		inHead, _ := valueOf(r.fields, name)
+		return cmp.Or(trailer.Get(name), inHead)
+	}
 	code := codes.Unknown
 	if number, err := strconv.ParseUint(field("Grpc-Status"), 10, 32); err == nil {
 		code = codes.Code(number)

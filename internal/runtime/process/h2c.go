@@ -188,7 +188,7 @@ func (x *h2cTransfer) writeFirst(s *h2c.Stream, part []byte, last bool) bool {
 
 // read returns an answer that has a Body, unless both halves of the exchange are soon over.
 func (x *h2cTransfer) read(dst []byte, head *http.Response) (reply, error) {
-	r, err := newResponse(head, x.asked.Method, nil)
+	r, err := newH2CResponse(head, x.asked.Method)
 	if err != nil {
 		return reply{}, err
 	}

@@ -65,7 +65,7 @@ func newKeeper(t *testing.T) *keeper {
 		}
 		defer conn.Close()
 		file, err := conn.File()
-		return watchedConn{jail.Conn{File: file}, k}, err
+		return watchedConn{jail.NewConn(file), k}, err
 	}
 	go func() {
 		for conn, err := listener.AcceptTCP(); err == nil; conn, err = listener.AcceptTCP() {

@@ -67,6 +67,7 @@ type transfer struct {
 	try   func(fd uintptr) (done bool)
 	data  []byte
 	flags int
+	now   bool // it does not wait
 	moved int
 	err   error
 }
@@ -81,7 +82,7 @@ func Wrap(socket Socket) *Conn {
 
 func (t *transfer) receive(fd uintptr) bool {
 	t.moved, t.err = Receive(fd, t.data, t.flags)
-	return t.err != unix.EAGAIN
+	return t.err != unix.EAGAIN || t.now
 }
 
 func (t *transfer) send(fd uintptr) bool {
@@ -97,24 +98,29 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if len(p) == 0 || len(p) > SmallBytes {
 		return c.Socket.Read(p)
 	}
-	return c.receive(p, 0)
+	return c.receive(p, 0, false)
 }
+
+// ReadNow is Read for a few bytes, and returns none rather than wait.
+func (c *Conn) ReadNow(p []byte) (int, error) { return c.receive(p, 0, true) }
 
 // Await waits until there is something to read, so that an idle connection
 // needs no buffer. It fails as Read would.
 func (c *Conn) Await() error {
-	_, err := c.receive(make([]byte, 1), unix.MSG_PEEK)
+	_, err := c.receive(make([]byte, 1), unix.MSG_PEEK, false)
 	return err
 }
 
-func (c *Conn) receive(p []byte, flags int) (int, error) {
+func (c *Conn) receive(p []byte, flags int, now bool) (int, error) {
 	t := &c.in
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.data, t.flags, t.moved = p, flags, 0
+	t.data, t.flags, t.now, t.moved = p, flags, now, 0
 	err := c.raw.Read(t.try)
 	if err == nil && t.err == nil && t.moved == 0 {
 		err = io.EOF
+	} else if t.err == unix.EAGAIN {
+		t.err = nil
 	}
 	return c.finish(t, "read", err)
 }
