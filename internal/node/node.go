@@ -138,6 +138,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.mesh = mesh.New(mesh.Config{
 		Dial: n.dialer(mesh.Protocol), Note: n.loop.deliver, ClientOf: gateway.CallerOf, Log: n.Log,
+		ClosesIdle: n.sharesSite, // other sites are few, and take long to dial
 		Exchange: func(ctx context.Context, from string, payload []byte, body mesh.Body) ([]byte, mesh.Body) {
 			return n.gateway.ExchangePeer(ctx, from, payload, body)
 		},
@@ -244,6 +245,11 @@ func (n *node) dialer(protocol string) func(context.Context, string) (net.Conn, 
 		}
 		return conn, err
 	}
+}
+
+func (n *node) sharesSite(name string) bool {
+	member, listed := n.catalog.View().Member(name)
+	return listed && member.Site == n.Site
 }
 
 func (n *node) otherMembers() (names []string) {

@@ -51,6 +51,8 @@ type Config struct {
 	Exchange func(ctx context.Context, from string, payload []byte, body Body) (reply []byte, rest Body)
 	// ClientOf tells whose a call is, so that large replies can take turns by client. It may be nil.
 	ClientOf func(payload []byte) uint64
+	// ClosesIdle says whether a connection with that node ends once neither has a use for it. It may be nil, for none.
+	ClosesIdle func(node string) bool
 	// Log hears of a panic in Exchange or Note. It may be nil.
 	Log *slog.Logger
 }
@@ -179,6 +181,9 @@ func (m *Mesh) Accept(raw net.Conn, node string) {
 
 	for _, payload := range waiting {
 		c.note(payload)
+	}
+	if m.config.ClosesIdle != nil {
+		defer c.closeWhenIdle()()
 	}
 	if m.ctx.Err() == nil {
 		c.read()
