@@ -9,13 +9,12 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestBrowsersReachAStarvedFleet(t *testing.T) {
 	trial, err := host.NewRation()
-	if err != nil {
-		t.Skip(err)
-	}
+	testenv.Need(t, err == nil, fmt.Sprintf("cgroups that it may write to (%v)", err))
 	trial.Remove()
 	o := options(t, "browsers", policy.Default)
 	var groups []string

@@ -1,18 +1,19 @@
 package host
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/opencontainers/cgroups"
+
+	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
 func TestTheLeastOfOverlappingLimitsCounts(t *testing.T) {
 	r, err := NewRation()
-	if err != nil {
-		t.Skip(err)
-	}
+	testenv.Need(t, err == nil, fmt.Sprintf("cgroups that it may write to (%v)", err))
 	expect := func(want string) {
 		t.Helper()
 		file := "cpu.cfs_quota_us"

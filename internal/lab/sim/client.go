@@ -10,9 +10,6 @@ import (
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
-// maxSilence is how long a client keeps sending to a node that says nothing.
-const maxSilence = 100 * time.Millisecond
-
 // A buyer is one arrival, from when it is due until it is scored, or one call between functions.
 type buyer struct {
 	scenario.Arrival
@@ -82,7 +79,7 @@ func (w *world) sendAttempt(b *buyer) {
 // entry is the buyer's own node if that is healthy. Otherwise it is the next in
 // turn, and in another site only if no node of its own is healthy.
 func (w *world) entry(b *buyer) *node {
-	healthy := func(n *node) bool { return n != nil && n.open && (!n.paused || w.now < n.pausedAt+maxSilence) }
+	healthy := func(n *node) bool { return n != nil && n.open && (!n.paused || w.now < n.pausedAt+scenario.MaxSilence) }
 	if n := w.machines[b.Node].node; healthy(n) {
 		return n
 	}
@@ -103,6 +100,9 @@ func (w *world) entry(b *buyer) *node {
 func (n *node) admit(b *buyer) {
 	d := n.deployments[b.Function]
 	work := n.Costs.GatewayCPU
+	if requests := d.fn.Traffic.Buyers.Requests; requests > 0 {
+		work += n.Costs.HandshakeCPU / time.Duration(requests) // on average; a ramp has more new browsers
+	}
 	if n.Costs.SharedCores {
 		work += n.Costs.GeneratorCPU
 	}
