@@ -135,8 +135,7 @@ func (x *Exchange) release() {
 	x.trim()
 	x.account.hold(0)
 	if x.in != x.short {
-		x.in.Reset(nil)
-		longReaders.Put(x.in)
+		x.dropLongReader()
 	}
 	x.short.Reset(nil)
 	x.connection, x.in = connection{}, nil

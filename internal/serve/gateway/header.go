@@ -53,6 +53,16 @@ func (x *Exchange) awaitHeader() ([]byte, error) {
 	}
 }
 
+// dropLongReader is like dropEncoded. Otherwise a crowd that leaves at once would leave its buffers, on top of which the next could fill the budget.
+func (x *Exchange) dropLongReader() {
+	if budget := x.account.budget; !budget.tight() {
+		x.in.Reset(nil)
+		longReaders.Put(x.in)
+	} else if !x.account.wasShed() { // or it has been counted
+		budget.discard(smallRequest)
+	}
+}
+
 func (x *Exchange) parseHeader() error {
 	x.request.Reset()
 	text, err := x.awaitHeader()
