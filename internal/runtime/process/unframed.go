@@ -68,7 +68,6 @@ func (a *answerer) connected(conn connection, deadline time.Time) {
 		return
 	}
 	if a.conn = &inCell; a.several && !a.in.workers.deferred.Load() {
-		inCell.Acknowledge()
 		p, _ := a.in.awaitHolder(inCell, time.Now().Add(min(acceptLimit, time.Until(deadline)/2)))
 		a.worker = a.in.workers.Follow(p.PID)
 		a.known = a.worker != nil
@@ -78,7 +77,6 @@ func (a *answerer) connected(conn connection, deadline time.Time) {
 		if w.handsOver.Load() {
 			limit = acceptLimit
 		}
-		inCell.Acknowledge()
 		a.awaitHeir(time.Now().Add(min(limit, time.Until(deadline)/4)))
 	}
 }
