@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/telemetry/plot"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
@@ -24,27 +25,20 @@ const mostAdvisedLanes = 64
 // word says what shows a cause, and what to change.
 func (d *diagnosis) word(v verdict, s State) (evidence, advice string) {
 	evidence, advice = d.wordShortage(v, s)
-	has, useful := s.Places/max(s.Ready, 1), d.usefulLanes(v.function)
 	// On full cores, more lanes save only the turns that a crowd of instances takes on them.
 	lacksInstances := v.cause == Quota || v.cause == Room || v.cause == Cores && float64(s.Ready) > s.Cores
-	if !lacksInstances || has == 0 || useful < 2*has {
+	lanes, computes := s.Places/max(s.Ready, 1), time.Duration(d.cost[v.function]*float64(time.Second))
+	takes := min(cmp.Or(d.best[v.function], s.RunTime), s.RunTime) // the first may include a queue, and the second a wait for a core
+	if !lacksInstances || lanes == 0 || computes == 0 {
 		return evidence, advice
 	}
-	return fmt.Sprintf("%s Its `concurrency` is %d, and a request computes for only %s of its %s.",
-			evidence, has, span(d.computeTime(v.function)), span(d.best[v.function])),
-		fmt.Sprintf("If the program can overlap so many requests, deploy it with `concurrency: %d`. If not, or if it still falls short: %s", useful, advice)
-}
-
-// usefulLanes is how many requests at once would keep an instance's core busy.
-func (d *diagnosis) usefulLanes(function string) int {
-	if d.computeTime(function) <= 0 {
-		return 0
+	fillCore := min(int(math.Round(float64(takes)/float64(computes))), mostAdvisedLanes)
+	if fillCore < 2*lanes {
+		return evidence, advice
 	}
-	return min(int(math.Round(float64(d.best[function])/float64(d.computeTime(function)))), mostAdvisedLanes)
-}
-
-func (d *diagnosis) computeTime(function string) time.Duration {
-	return time.Duration(d.cost[function] * float64(time.Second))
+	return fmt.Sprintf("%s Its `concurrency` is %d, and a request computes for only %s of its %s.", evidence, lanes, span(computes), span(takes)),
+		fmt.Sprintf("If the program can overlap so many requests, deploy it with `concurrency: %d`. If not, or if it still falls short: %s",
+			max(fillCore, manifest.MostAutoLanes), advice)
 }
 
 func (d *diagnosis) wordShortage(v verdict, s State) (evidence, advice string) {
