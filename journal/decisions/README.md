@@ -77,6 +77,8 @@ Read these first, in this order.
 
 - [kept-connections](kept-connections.md): using a server's connection again, only where its answer proves whose it is
 - [keeping-compiled-code](keeping-compiled-code.md): a warm-up that rehearses what a clone will meet
+- [short-warm-ups](short-warm-ups.md): hurrying the parent's compiler, so that a deploy takes seconds
+- [default-concurrency](default-concurrency.md): counting the requests that a server overlaps, and why not a constant
 - [cheap-starts](cheap-starts.md): mapping by the kernel, and frozen spares
 - [go-lanes](go-lanes.md): several requests in one Go instance
 - [go-jumps](go-jumps.md): a request's CPU, beside nginx and native Go

@@ -13,7 +13,7 @@ The prototype of this alone took Java's on-sale from 46% lost to 34%.
 
 Rounds used to double, so Java needed 32,000 requests, of which the last 16,000 only showed that it had finished. They now stop growing at 6,000, just over the distance between HotSpot's tiers.
 The checkout's rounds added 4,596, 536, 948, 240 and 4 KB of code, and ended at 20,016 requests. On one lane that is 70 s, so the warm-up may take three quarters of `warmup_timeout`.
-More lanes than `concurrency` would be quicker, but a program that asks for one may not survive two.
+More lanes than `concurrency` would be quicker, but a program that asks for one may not survive two. [The compiler is now hurried instead](short-warm-ups.md).
 
 `warmup_requests` also goes in rounds, with rests. After 24,000 in one go on a busy machine, the compiler was still behind, and the clone compiled for over 4 s.
 
