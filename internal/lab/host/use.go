@@ -36,8 +36,8 @@ func (u CPUUse) All() float64 {
 
 func seconds(ticks int64) float64 { return float64(ticks) / ticksPerSecond }
 
-// UseSince shares out the time since an earlier reading. Processes and cores are counted apart, so over a short
-// span Other may be a little below 0. That evens out when spans are added.
+// UseSince shares out the time since an earlier reading. Processes and cores are counted apart, and the counts
+// overlap a little, so Other may be below 0.
 func (r CPUReading) UseSince(earlier CPUReading) CPUUse {
 	gain := func(kind string) int64 { return r.byKind[kind] - earlier.byKind[kind] }
 	u := CPUUse{

@@ -159,6 +159,10 @@ func (t *timeTable) writeCores(mostDoneS float64) {
 	share("Waiting for the disk", early.Disk, all.Disk)
 	share("Withheld by the host", early.Withheld, all.Withheld)
 	share("Idle: waiting for buyers, for other nodes, or in a handler's own wait", early.Idle, all.Idle)
+	t.say("The kernel's work within a process's own calls counts with that process.")
+	if all.Other < 0 {
+		t.say("The kernel's counts for processes and for idle cores overlap by %s, so the shares add up to more than the whole.", percent(-all.Other, all.All()))
+	}
 	var entered, forwarded float64
 	for _, w := range t.o.Time.Nodes {
 		entered, forwarded = entered+w.Entered, forwarded+w.Forwarded
