@@ -163,3 +163,4 @@ Read these first, in this order.
 - [rivals](rivals.md): giving each its best honest shot
 - [link-model](link-model.md): a network for one machine
 - [load-generator](load-generator.md): load that costs little and is never sent twice
+- [leaving-a-site](leaving-a-site.md): how a lost site's generators flooded their own link
