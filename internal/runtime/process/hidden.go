@@ -3,28 +3,25 @@ package process
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // This file is for a server that takes an unread body for a request even after "Connection: close".
 
-// The pause between two looks at what a server has read grows from the first of these to the second.
-const firstReadPause, lastReadPause = 50 * time.Microsecond, 10 * time.Millisecond
-
-var errBodyWithheld = errors.New("the server answered before it read a body that is streamed or looks like HTTP, and would have taken " +
-	"that for a request; read the body first, or obey Connection: close")
+var errHidden = fmt.Errorf("%w: the request's body looks like HTTP, and the server would run what its handler "+
+	"leaves of that as a request; have it obey Connection: close", runtime.ErrBadResponse)
 
 // runsHiddenRequests tries the server once, with a ready request that has another as its body. A server that
-// has not answered within half of the timeout is taken to do so for now.
+// has not answered within the timeout is taken to do so for now.
 func (in *instance) runsHiddenRequests(deadline *time.Time) bool {
 	if known := in.runsHidden.Load(); known != nil {
 		return *known
@@ -33,7 +30,7 @@ func (in *instance) runsHiddenRequests(deadline *time.Time) bool {
 	if !deadline.IsZero() {
 		defer func() { *deadline = deadline.Add(time.Since(began)) }()
 	}
-	t := terms{deadline: began.Add(in.fn.Timeout / 2)}
+	t := terms{deadline: began.Add(in.fn.Timeout)}
 	conn, err := in.client.connect(&t)
 	if err != nil {
 		return true
@@ -69,30 +66,22 @@ func skipAnswer(from *bufio.Reader) bool {
 	return err == nil
 }
 
-// offerBody sends the head alone, and then one byte. It reports whether the server has read that byte before
-// it began to answer, and so as the body's. Otherwise no more may be sent.
-func (x *transfer) offerBody(ctx context.Context) bool {
-	conn, tells := x.conn.(interface {
-		Backlog() int
-		Quiet() bool
-	})
-	if !tells {
-		return true
+// A screen sees a body in pieces, before such a server does. What a handler will read cannot be known, so no piece may hide a request.
+type screen struct {
+	tail []byte // what a request could have begun with
+}
+
+// passes takes the next piece. The line may end with it, since a chunk does, and so does a connection that is cut.
+func (s *screen) passes(piece []byte) bool {
+	text := append(s.tail, piece...)
+	if mayHideRequest(append(text, '\n')) {
+		return false
 	}
-	const headEnd = "\r\n\r\n"
-	_ = x.conn.SetDeadline(x.deadline) // fails only on a closed connection
-	for _, size := range []int{bytes.Index(x.text, []byte(headEnd)) + len(headEnd), 1} {
-		n, err := x.conn.Write(x.text[:min(size, len(x.text))])
-		x.text = x.text[n:]
-		for pause := firstReadPause; conn.Backlog() > 0 && conn.Quiet(); pause = min(2*pause, lastReadPause) {
-			if !poll.Sleep(ctx, pause) || !x.deadline.IsZero() && time.Now().After(x.deadline) {
-				return false
-			}
-		}
-		if err != nil || !conn.Quiet() {
-			return false
-		}
+	line := text[bytes.LastIndexByte(text, '\n')+1:]
+	kept := len("HTTP")
+	if bytes.Contains(line, []byte("GET")) {
+		kept = maxHeaderBytes
 	}
-	_ = x.conn.SetDeadline(time.Time{})
+	s.tail = append(text[:0], line[max(len(line)-kept, 0):]...)
 	return true
 }

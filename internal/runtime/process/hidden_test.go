@@ -3,6 +3,7 @@ package process_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,43 +34,56 @@ http.server.HTTPServer(("127.0.0.1", 8080), Handler).serve_forever()`
 
 const hiddenRefund = "GET /refund HTTP/1.1\r\nHost: shop\r\n\r\n"
 
-func startServerThatKeepsAlive(t *testing.T) runtime.Instance {
+func startPython(t *testing.T, source string) runtime.Instance {
 	fn, artifact := processtest.Unruly(t)
-	fn.Command = []string{"/usr/bin/python3", "-c", serverThatKeepsAlive}
+	fn.Command = []string{"/usr/bin/python3", "-c", source}
 	s := packaged(t, fn, artifact)
 	return s.replica(s.whole())
 }
 
-func TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest(t *testing.T) {
+func TestServerThatIgnoresCloseRunsNoHiddenRequest(t *testing.T) {
 	t.Parallel()
-	in := startServerThatKeepsAlive(t)
-	for uri, want := range map[string]struct {
-		body string
-		err  error
-	}{"/ignores": {"", runtime.ErrBadResponse}, "/thanks": {"", runtime.ErrBadResponse}, "/refuses": {}, "/reads": {hiddenRefund, nil}} {
-		streamed, rest := uploading(uri, hiddenRefund, int64(len(hiddenRefund)))
-		rest.Writer.Close()
-		for _, r := range []exchange.Request{{Head: request("POST", uri, hiddenRefund)}, streamed} {
-			var body string
-			answer, err := tryExchange(t.Context(), in, r)
-			if err == nil {
-				body, err = answer.Rest()
-				answer.Close()
+	in := startPython(t, serverThatKeepsAlive)
+	send := func(r exchange.Request) (string, error) {
+		answer, err := tryExchange(t.Context(), in, r)
+		if err != nil {
+			return "", err
+		}
+		defer answer.Close()
+		return answer.Rest()
+	}
+	inPieces := func(uri, body string, first int) exchange.Request {
+		r, rest := uploading(uri, body[:first], int64(len(body)))
+		go func() {
+			defer rest.Writer.Close()
+			for i := first; i < len(body); i++ {
+				rest.Writer.Write([]byte{body[i]})
 			}
-			if body != want.body || !errors.Is(err, want.err) {
-				t.Errorf("%s gave %q, %v", uri, body, err)
+		}()
+		return r
+	}
+	for uri, read := range map[string]string{"/ignores": "", "/thanks": "", "/refuses": "", "/reads": "", "/peeks": "{}"} {
+		for _, body := range []string{read + hiddenRefund, read + "GET /refund\r\n\r\n"} {
+			for _, r := range []exchange.Request{{Head: request("POST", uri, body)}, inPieces(uri, body, len(body)), inPieces(uri, body, 2)} {
+				if got, err := send(r); !errors.Is(err, runtime.ErrBadResponse) {
+					t.Errorf("%s with %q gave %q, %v", uri, body, got, err)
+				}
 			}
 		}
+	}
+	const harmless = "a BUDGET\nin http://shop\n"
+	if got, err := send(inPieces("/reads", harmless, 2)); got != harmless || err != nil {
+		t.Errorf("a body that hides nothing gave %q, %v", got, err)
 	}
 	if ran := ask(t, in, request("GET", "/ran", "")); ran != "" {
 		t.Errorf("the server ran %s", ran)
 	}
 }
 
-func TestClientMayLeaveWhileItsBodyIsWithheld(t *testing.T) {
+func TestClientMayLeaveWhileItsBodyIsScreened(t *testing.T) {
 	t.Parallel()
-	in := startServerThatKeepsAlive(t)
-	ask(t, in, request("POST", "/reads", hiddenRefund))
+	in := startPython(t, serverThatKeepsAlive)
+	in.Invoke(t.Context(), nil, request("POST", "/reads", hiddenRefund)) // for the trial
 	ctx, leave := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer leave()
 	upload, _ := uploading("/slowly", "half", 8)
@@ -97,9 +111,10 @@ func TestTrialForHiddenRequestsTakesNoneOfARequestsTime(t *testing.T) {
 	ask(t, s.replica(s.whole()), request("POST", "/import", hiddenRefund))
 }
 
-func TestServerThatReadsPartOfABodyAndIgnoresCloseRunsNoHiddenRequest(t *testing.T) {
+func TestServerThatObeysCloseOnlyAtReadyRunsNoHiddenRequest(t *testing.T) {
 	t.Parallel()
-	bug, in := testenv.KnownBug(t, "K47"), startServerThatKeepsAlive(t)
+	bug := testenv.KnownBug(t, "K47")
+	in := startPython(t, strings.Replace(serverThatKeepsAlive, `"keep-alive"`, `"close" if self.path == "/" else "keep-alive"`, 1))
 	ask(t, in, request("POST", "/peeks", "{}"+hiddenRefund))
 	if ran := ask(t, in, request("GET", "/ran", "")); ran != "" {
 		bug.Errorf("the server ran %s", ran)

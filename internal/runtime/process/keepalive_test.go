@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 )
@@ -107,10 +109,13 @@ func (k *keeper) buy(body string) (last received) {
 	return last
 }
 
-func awaitNoise(conn interface{ Quiet() bool }) {
-	for conn.Quiet() {
-		time.Sleep(time.Millisecond)
-	}
+// awaitNoise returns once the connection has ended, or has something to be read.
+func awaitNoise(conn jail.Conn) {
+	raw, _ := conn.SyscallConn()
+	raw.Read(func(fd uintptr) bool {
+		_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		return err != unix.EAGAIN
+	})
 }
 
 func (k *keeper) wantDials(want int, why string) {

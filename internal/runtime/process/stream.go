@@ -26,7 +26,8 @@ var errWrongLength = fmt.Errorf("%w: the request's body was not as long as it ha
 type upload struct {
 	exchange.Body
 	dog           *runtime.Watchdog
-	left          int64 // or exchange.UnknownLength
+	left          int64   // or exchange.UnknownLength
+	screen        *screen // may be nil
 	ended, closed atomic.Bool
 }
 
@@ -51,6 +52,9 @@ func (u *upload) Next() ([]byte, error) {
 	case stated && (int64(len(piece)) > u.left || err == io.EOF && u.left > 0):
 		u.dog.Cut(errWrongLength)
 		return nil, errWrongLength
+	case u.screen != nil && !u.screen.passes(piece):
+		u.dog.Cut(errHidden)
+		return nil, errHidden
 	case stated:
 		u.left -= int64(len(piece))
 	}

@@ -87,11 +87,46 @@ func TestOnlyItsOwnWorkersDeathFailsAnAnswerWithNoLength(t *testing.T) {
 	}
 }
 
+// At /late it fails after a whole answer that states its length, and that is larger than the sockets' buffers.
+const wsgiThatGivesUp = `import wsgiref.simple_server
+def app(environ, start):
+    path = environ["PATH_INFO"]
+    environ["wsgi.input"].read(int(environ["CONTENT_LENGTH"] or 0))
+    start("200 OK", [("Content-Length", "9000000")] if path == "/late" else [])
+    yield b"row" * (3000000 if path == "/late" else 1)
+    if path != "/": raise KeyError("the next row")
+wsgiref.simple_server.make_server("127.0.0.1", 8080, app).serve_forever()`
+
 func TestHalfAnAnswerOfAHandlerThatGivesUpIsNotPassedOn(t *testing.T) {
+	check := func(source, kind string, wholeBytes map[string]int) func(*testing.T) {
+		return func(t *testing.T) {
+			fn, artifact := processtest.Unruly(t)
+			fn.Command = []string{"/usr/bin/python3", "-c", source, kind}
+			s := warm(t, fn, artifact)
+			for way, in := range map[string]runtime.Instance{"replica": s.replica(s.whole()), "clone": s.clone(s.whole())} {
+				if raw, err := in.Invoke(t.Context(), nil, request("GET", "/raises", "")); !errors.Is(err, runtime.ErrBadResponse) {
+					t.Errorf("a %s gave %q, %v", way, raw, err)
+				}
+				for uri, want := range wholeBytes {
+					if body, err := open(t, in, getting(uri)).Rest(); len(body) != want || err != nil {
+						t.Errorf("%s of a %s gave %d bytes, %v", uri, way, len(body), err)
+					}
+				}
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"http.server": check(serverWithChildren, "alone", map[string]int{"/": 3}),
+		"forking":     check(serverWithChildren, "forks", map[string]int{"/": 3}),
+		"wsgiref":     check(wsgiThatGivesUp, "", map[string]int{"/": 3, "/late": 9000000}),
+	})
+}
+
+func TestHalfAnAnswerOfAServerWithNoAgentIsNotPassedOn(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "K4")
 	fn, artifact := processtest.Unruly(t)
-	fn.Command = []string{"/usr/bin/python3", "-c", serverWithChildren, "alone"}
+	fn.Command = []string{"/usr/bin/python3", "-I", "-c", serverWithChildren, "alone"}
 	s := packaged(t, fn, artifact)
 	if _, err := s.replica(s.whole()).Invoke(t.Context(), nil, request("GET", "/raises", "")); err == nil {
 		bug.Errorf("it looked whole")

@@ -51,15 +51,6 @@ func (c Conn) control(use func(fd int)) {
 	}
 }
 
-// Quiet reports whether the connection is open, and has nothing to be read.
-func (c Conn) Quiet() (quiet bool) {
-	c.control(func(fd int) {
-		_, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		quiet = err == unix.EAGAIN
-	})
-	return quiet
-}
-
 // Pending reads what has come, and never waits. It reports whether the connection is still open.
 func (c Conn) Pending(p []byte) (n int, open bool) {
 	n, err := c.small.ReadNow(p)

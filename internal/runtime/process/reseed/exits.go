@@ -2,13 +2,13 @@ package reseed
 
 import (
 	_ "embed"
-	"errors"
 	"fmt"
 	"os"
 	"regexp"
 )
 
 // PythonExits is the entry of PYTHONPATH that keeps a replica from missing a SIGTERM that comes within a finalizer.
+// It also keeps half an answer of a failed handler from looking whole.
 const PythonExits = "/" + EchoDir + "/python"
 
 var pythonProgram = regexp.MustCompile(`(^|/)(python[0-9.]*|gunicorn|uvicorn|flask|waitress-serve)$`)
@@ -19,11 +19,16 @@ func StartsPython(argv []string) bool { return len(argv) > 0 && pythonProgram.Ma
 
 // InstallExits puts that agent in a replica's root folder.
 func InstallExits(root *os.Root) error {
-	content, err := agents.ReadFile("agents/python/sitecustomize.py")
-	if err != nil {
-		return err
+	for _, name := range []string{"sitecustomize.py", "forktree_exits.py", "forktree_answers.py", "forktree_imports.py"} {
+		content, err := agents.ReadFile("agents/python/" + name)
+		if err != nil {
+			return err
+		}
+		if err := writeForAll(root, PythonExits[1:]+"/"+name, content); err != nil {
+			return err
+		}
 	}
-	return errors.Join(writeForAll(root, PythonExits[1:]+"/sitecustomize.py", content), writeForAll(root, PythonExits[1:]+"/forktree_exits.py", exitsAgent))
+	return nil
 }
 
 //go:embed agents/python/forktree_exits.py

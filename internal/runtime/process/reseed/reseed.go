@@ -46,7 +46,8 @@ func Install(root *os.Root, env map[string]string) error {
 	files := map[string][]byte{activeMark: {'\n'}}
 	sources := map[string]string{"preload.so": "built/preload-" + runtime.GOARCH + ".so", "java.jar": "built/java.jar"}
 	const scripts = "node.cjs echo.cjs uploads.cjs heaps.cjs generators.cjs makers.cjs drivers.cjs ruby.rb peer.rb " +
-		"perl/Forktree.pm python/sitecustomize.py python/forktree_exits.py python/forktree_generators.py"
+		"perl/Forktree.pm python/sitecustomize.py python/forktree_answers.py python/forktree_imports.py " +
+		"python/forktree_exits.py python/forktree_generators.py"
 	for name := range strings.FieldsSeq(scripts) {
 		sources[name] = name
 	}

@@ -5,6 +5,8 @@ unless the clone has seeded it itself."""
 import os
 import sys
 
+from forktree_imports import AfterImport
+
 
 def watch_generators():
     import _random
@@ -93,7 +95,7 @@ def watch_generators():
 
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids,
                 **{f"pymongo{kind}.client_session": _watch_sessions for kind in ("", ".synchronous", ".asynchronous")}}
-    sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
+    sys.meta_path.insert(0, AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
 
     # A deploy tells by this mapping that the process's agent is at work.
     with open(os.path.join(_here, "..", "active"), "rb") as active:
@@ -243,24 +245,6 @@ def _watch_sessions(module, note_seed, is_due):
         self._forktree_id = value
 
     cls.session_id, cls._forktree_note = property(get, put), "\0".join(["forktree", "renews", "mongodb"])
-
-
-class _AfterImport:
-    """Calls a function with each of some modules once that has been run, and before its importer gets it."""
-
-    def __init__(self, names, then):
-        self.names, self.then = names, then
-
-    def find_spec(self, name, path=None, target=None):
-        if name not in self.names:
-            return None
-        from importlib.machinery import PathFinder
-
-        spec = PathFinder.find_spec(name, path, target)
-        if spec and hasattr(spec.loader, "exec_module"):
-            run = spec.loader.exec_module
-            spec.loader.exec_module = lambda module: (run(module), module.__name__ == name and self.then(module))
-        return spec
 
 
 _WARMUP = "/etc/forktree-warmup"

@@ -15,6 +15,7 @@ def _leave_the_environment():
 
 _here = os.path.dirname(__file__)
 try:
+    import forktree_answers
     import forktree_exits
 
     if os.path.exists(os.path.join(_here, "forktree_generators.py")):
