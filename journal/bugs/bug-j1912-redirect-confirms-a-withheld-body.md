@@ -13,6 +13,6 @@ success becomes a 502" (docs/servers.md).
 
 **Fix.** Only a status of 400 or more is passed on without the body.
 
-**Test.** `TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest`.
+**Test.** `TestServerThatIgnoresCloseRunsNoHiddenRequest`.
 
 **Cost.** Such a server's redirect to a login page becomes a 502 too.

@@ -13,4 +13,4 @@ timeout for a pass, and remembers that for the instance's life.
 
 **Fix.** The second answer gets twice the time that the first took, and 0.5 s more.
 
-**Test.** `TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest`, whose server now takes a second for each.
+**Test.** `TestServerThatIgnoresCloseRunsNoHiddenRequest`, whose server now takes a second for each.

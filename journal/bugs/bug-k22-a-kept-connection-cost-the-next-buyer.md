@@ -14,3 +14,6 @@ that, since a handler may keep any reference.
 
 **Cost.** Node.js and Java servers pay for a connection with each request, as others do. That was measured earlier at 0.3 to 0.6 ms
 of processor time, and not again.
+
+**Since then.** That cost lost up to 42% of a sale. And an agent can tell after all, if the handler has only ever had a view of the
+socket. Connections are used again [after a receipt](../decisions/receipts.md).

@@ -7,19 +7,16 @@
 the same until it has them. So no rule for all servers can be right.
 
 **Fix.** The node finds out which kind it has. Before an instance's first body that may hide a request, it sends `ready` with another
-`ready` as its body. A server that answers twice is from then on sent such a request's head alone, and then one byte. It gets the
-rest only if it reads that byte before it begins to answer. Otherwise a status of 400 or more is passed on, and any other becomes a
-502, since it may confirm a body that never arrived.
+`ready` as its body. A server that answers twice gets no such body: the request fails with 502, and a stream is cut before the piece
+that would complete a request line.
 
-**Test.** `TestServerThatReadsNoBodyAndIgnoresCloseRunsNoHiddenRequest`, with Python. Without the fix it ran four hidden requests.
+**Test.** `TestServerThatIgnoresCloseRunsNoHiddenRequest`, with Python: whole, streamed, and a byte at a time.
 
-**Cost.** One more `ready` for such an instance. A server that fails the trial cannot answer such a request before it reads.
+**Cost.** One more `ready` for such an instance. A server that fails the trial cannot take logs or batch requests that look like HTTP,
+even in a handler that would read them properly.
 
-Open for a handler that reads a part of the body and leaves the rest, for a server that reads ahead while its handler is at work, and
-for one that passes the trial only at `ready`. The first two read before they answer, just as a handler does that wants all of it.
-`TestServerThatReadsPartOfABodyAndIgnoresCloseRunsNoHiddenRequest` is an expected failure.
+**The first fix guessed.** It sent the head and one byte, and the rest only if the server read that byte before it answered. That spared
+those handlers. But one that reads a part, or a server that reads ahead, looks just the same, and 3 of 3 hidden requests ran with a forged
+`Forktree-Caller`. Chunks that cut each request line in two were not built: servers that need `Content-Length` get an empty body.
 
-| For those, weighed and not built | Why not |
-|---|---|
-| Send the body in chunks, cut so that no request line is whole | Servers that need `Content-Length`, as this one does, get an empty body. |
-| Refuse bodies that look like HTTP | Refuses logs and batch requests that the same server's other handlers read properly. |
+Open for a server that passes the trial only at `ready`. `TestServerThatObeysCloseOnlyAtReadyRunsNoHiddenRequest` is an expected failure.

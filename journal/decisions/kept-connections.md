@@ -1,5 +1,7 @@
 # Keeping a server's connections
 
+**Superseded** in part by [receipts](receipts.md).
+
 **Problem.** [A connection for each request](server-connections.md) made sure that no answer reached another buyer. It cost 350 µs of CPU with Node.js and 600 µs with Java,
 both sides together. The on-sale allows a request 1,780 µs in all. The roofline is a plain warm server with keep-alive: 350 + 145 µs with Node.js, and 305 + 150 with Java.
 
