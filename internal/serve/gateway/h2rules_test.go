@@ -272,3 +272,21 @@ func FuzzHTTP2(f *testing.F) {
 		}
 	})
 }
+
+// A client may leave once it has its answer, which a server may give before it has read the request.
+func TestABodyThatHasArrivedWholeOutlastsItsStream(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		read := make(chan string)
+		f := frameTo(t, serve(t, func(x *Exchange) {
+			<-x.hangUp.ctx.Done()
+			body, err := io.ReadAll(x.in)
+			read <- fmt.Sprint(string(body), " ", err)
+		}), 1<<20)
+		f.head(1, postBlock, false)
+		f.WriteData(1, whole, []byte("order"))
+		f.WriteRSTStream(1, http2.ErrCodeCancel)
+		if got := <-read; (got == "order <nil>") != whole {
+			t.Errorf("of a body that is whole (%v), it read %q", whole, got)
+		}
+	}
+}

@@ -52,10 +52,11 @@ type h2Stream struct {
 	timedOut  bool // a write has
 }
 
-// fail ends the stream, with mu held.
+// fail ends the stream, with mu held. A request that has come whole can still be read, as from a socket that its client has closed.
 func (s *h2Stream) fail(err error) {
-	s.failure = err
-	s.body.release()
+	if s.failure = err; !s.received {
+		s.body.release()
+	}
 	delete(s.wire.streams, s.id)
 	s.changed.Broadcast()
 	s.failed()
@@ -91,11 +92,13 @@ func (s *h2Stream) obstacle(deadline time.Time) error {
 		return s.failure
 	case s.wire.broken != nil:
 		return net.ErrClosed
-	case !deadline.IsZero() && time.Until(deadline) <= 0:
+	case hasPassed(deadline):
 		return os.ErrDeadlineExceeded
 	}
 	return nil
 }
+
+func hasPassed(deadline time.Time) bool { return !deadline.IsZero() && time.Until(deadline) <= 0 }
 
 func (s *h2Stream) wake() {
 	s.wire.mu.Lock()
@@ -129,13 +132,11 @@ func (s *h2Stream) widen() {
 func (s *h2Stream) Read(p []byte) (int, error) {
 	s.wire.mu.Lock()
 	defer s.wire.mu.Unlock()
-	err := s.await(&s.readBy, s.isReadable)
-	if err == nil {
-		err = s.obstacle(s.readBy)
-	}
-	switch {
+	switch err := s.await(&s.readBy, s.isReadable); {
 	case err != nil:
 		return 0, err
+	case hasPassed(s.readBy):
+		return 0, os.ErrDeadlineExceeded
 	case s.dropped:
 		return 0, errBodyDropped
 	case s.body.size > 0:
