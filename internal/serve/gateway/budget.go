@@ -104,9 +104,6 @@ func (b *Budget) admits(bytes int64) bool {
 // admitsConnection reports whether there is room for one more, after shedding if need be.
 // Newcomers are not shed, so they must leave the overdraft to requests.
 func (b *Budget) admitsConnection() bool {
-	if b.crowded() {
-		b.shedAbandoned()
-	}
 	full := func() bool {
 		limit := b.limit.Load()
 		return b.connections.Load() >= b.maxConnections || b.used() > limit && min(b.ofNewcomers.Load(), b.beyondAllowance()) > limit/8

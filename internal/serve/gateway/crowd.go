@@ -11,7 +11,7 @@ const (
 	// newcomerTime is how long a new connection may take to shake hands and begin a request, before it counts as stalled.
 	newcomerTime = 3 * time.Second
 	// A connection that has been idle for abandonedAfter is unlikely to be used at the moment of its close.
-	abandonedAfter = time.Minute
+	abandonedAfter, hogsAbandonedAfter = time.Minute, time.Second
 )
 
 // AllowConnections sets the allowance, in bytes.
@@ -32,7 +32,15 @@ func (b *Budget) crowded() bool {
 	return b.connections.Load() > b.maxConnections-b.maxConnections/16 || b.nearlyFull() && b.beyondAllowance() > b.limit.Load()/2
 }
 
-// shedAbandoned keeps buyers who have left from crowding out new ones. It looks once in a second.
+// keepsAnother reports whether a new connection in HTTP/1 may stay after its answer.
+func (b *Budget) keepsAnother() bool {
+	if b.crowded() {
+		b.shedAbandoned()
+	}
+	return !b.crowded()
+}
+
+// shedAbandoned keeps buyers who have left, and hogs, from crowding out new ones. It looks once in a second.
 func (b *Budget) shedAbandoned() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -43,7 +51,8 @@ func (b *Budget) shedAbandoned() {
 	b.abandonedAt = now.Add(time.Second)
 	for a := range b.accounts {
 		a.mu.Lock()
-		abandoned := a.uses > 0 && now.Sub(a.since) > abandonedAfter
+		idle := now.Sub(a.since)
+		abandoned := a.uses > 0 && (idle > abandonedAfter || idle > hogsAbandonedAfter && b.isHog(a.owner, a.held))
 		a.mu.Unlock()
 		if abandoned {
 			a.shedIfStalled(now)

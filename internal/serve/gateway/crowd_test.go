@@ -117,3 +117,22 @@ func TestAStormOfHandshakesWaitsItsTurnAndNoneIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAHogsIdleConnectionsCannotKeepANodeCrowded(t *testing.T) {
+	s := serve(t, echo, func(s *Server) { s.budget.maxConnections = 64 })
+	s.budget.noteCaller(s.budget.shareOf(1))
+	s.budget.noteCaller(s.budget.shareOf(2))
+	for range 60 {
+		call(t, s, get).expect(t, "GET", 200, "")
+	}
+	time.Sleep(hogsAbandonedAfter)
+	await(t, "a buyer's connection is kept", func() bool {
+		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", s.listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		io.WriteString(conn, get)
+		return !caller{in: bufio.NewReader(conn)}.expect(t, "GET", 200, "").Close
+	})
+}

@@ -311,7 +311,7 @@ func (c *client) serveArrived() (open, answered bool) {
 
 // beginHTTP1 follows a connection's first header, and reports whether to go on. In HTTP/2 a reader is always there to see a hang-up.
 func (c *client) beginHTTP1(x *Exchange) bool {
-	c.used, c.unkept = true, !x.last && c.owner != nil && c.server.budget.crowded()
+	c.used, c.unkept = true, !x.last && c.owner != nil && !c.server.budget.keepsAnother()
 	x.last = x.last || c.unkept
 	var err error
 	if c.watched, err = c.server.hangUps.watch(c.socket, c.hangUp); err != nil && !errors.Is(err, net.ErrClosed) {
