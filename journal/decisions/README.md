@@ -49,6 +49,8 @@ Read these first, in this order.
 - [holds](holds.md): keeping a held total through changes of planner
 - [splits](splits.md): one lead whichever nodes die, and whichever links are cut
 - [client-memory](client-memory.md): one budget for what clients hold, and how a hang-up is seen
+- [crowds](crowds.md): an allowance for connections, turns for handshakes, and sessions that resume anywhere
+- [one-http2](one-http2.md): the gateway's own server for HTTP/2, on the framer of x/net
 - [mixed-versions](mixed-versions.md): what a node of 0.1 can and cannot do beside a newer one. **Superseded** by versions
 - [versions](versions.md): protocols name their versions, and a node that is too old is kept out
 - [fair-admission](fair-admission.md): sharing instances between clients, so that bots cannot take the sale

@@ -35,3 +35,27 @@ header's size. Ours are the streams, flow control and the order of writes.
 
 15,000 connections in TLS, each after one request with a browser's fields, made a node grow by 23.5 KB each, garbage included. After
 15 s of rest that was 14.9 KB. One counts as 28 KiB.
+
+With TLS and h2load, one processor, in ms of CPU, two runs each:
+
+| | Wrapped `net/http` | On the framer | HTTP/1.1 |
+|---|---|---|---|
+| 800 answers of 1 MiB, on 4 connections | 1,000, 1,101 | 678, 830 | 567, 590 |
+| The same, 20 at once on one | 993, 1,122 | 765, 740 | |
+| 800 uploads of 1 MiB | 695, 744 | 576, 667 | 427, 571 |
+| 80,000 small requests, 16 at once on each of 8 | 3,304, 2,755 | 842, 1,008 | |
+
+A small request takes one write, three reads and 31 allocations, 12 of them the framer's. In HTTP/1.1 it takes the same calls and 2 allocations.
+The profile is flat beyond the kernel's 38%: nothing of ours has over 4%.
+
+## What failed
+
+- The first version dropped a request's buffered body when its stream was reset. `net/http` keeps one that has arrived whole, and a server that answers first
+  needs that. No test had noticed; a review did.
+- To write from the request's own goroutine would save a hand-over. It was not built: a write into TLS cannot be given up, so one stream's deadline would end them all.
+- The server is longer than the wrapper was, by about 650 lines.
+
+## What is left
+
+- A client that reads its answers can send pings, priorities or empty frames without end, as it could before.
+- Up to 256 KiB of an upload may wait for each request before its reader starts.

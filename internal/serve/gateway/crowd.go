@@ -4,6 +4,7 @@ import "time"
 
 // A connection costs memory even when it has no request, and a sale has many more buyers than requests.
 // So connections have an allowance beside the budget, which no request can take, and only what exceeds it counts.
+// The reasons are in journal/decisions/crowds.md.
 
 const (
 	// MemoryPerAllowance is how many bytes of a machine's memory there are for each in the default allowance.
