@@ -48,6 +48,9 @@ With TLS and h2load, one processor, in ms of CPU, two runs each:
 A small request takes one write, three reads and 31 allocations, 12 of them the framer's. In HTTP/1.1 it takes the same calls and 2 allocations.
 The profile is flat beyond the kernel's 38%: nothing of ours has over 4%.
 
+h2spec passes 140 of its 145 cases, where the wrapper passed 141. Both answer three with a 400 that it wants reset or closed. The new server also
+ignores data on a closed stream, which RFC 9113 has since allowed.
+
 ## What failed
 
 - The first version dropped a request's buffered body when its stream was reset. `net/http` keeps one that has arrived whole, and a server that answers first
