@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -33,6 +34,8 @@ const (
 	etcdHeadStart = time.Second
 	copyPatience  = 2 * time.Second
 	copiesAtOnce  = 128
+	// peersSampled are asked before many more are. When a fleet starts together, all asking all would keep etcd from answering.
+	peersSampled = 12
 )
 
 // A fleetCopy is one node's records below fleet/.
@@ -61,6 +64,9 @@ func (c *Catalog) serveCopy(conn net.Conn, _ string) {
 // catchUpFromPeers tries until View is loaded, from peers or from etcd, or ctx ends.
 func (c *Catalog) catchUpFromPeers(ctx context.Context, addrs []string) {
 	for turn := 0; poll.Sleep(ctx, min(time.Duration(1+turn/4)*etcdHeadStart, maxPatience)); turn++ {
+		if c.Registered() {
+			return
+		}
 		newest, err := c.pollPeers(ctx, addrs)
 		if c.Registered() {
 			return
@@ -91,6 +97,13 @@ func (c *Catalog) pollPeers(ctx context.Context, addrs []string) (fleetCopy, err
 	p := peerPoll{catalog: c, answered: map[string]bool{}}
 	var members []Member
 	for len(addrs) > 0 { // each answer may name more
+		if addrs = nodeSet(addrs); len(addrs) > 2*peersSampled {
+			rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+			if err := p.sample(ctx, addrs[:peersSampled]); err != nil {
+				return fleetCopy{}, err
+			}
+			addrs = addrs[peersSampled:]
+		}
 		p.ask(ctx, addrs)
 		members, addrs = p.newest.members(), nil
 		for _, m := range members {
@@ -99,13 +112,13 @@ func (c *Catalog) pollPeers(ctx context.Context, addrs []string) (fleetCopy, err
 			}
 		}
 	}
-	listed, others, answers := false, 0, 0
+	others, answers := 0, 0
 	for _, m := range members {
-		if m.Name == c.self.Name {
-			listed = m.PeerAddr == c.self.PeerAddr && m.Site == c.self.Site
-		} else if p.answered[m.PeerAddr] {
+		switch {
+		case m.Name == c.self.Name:
+		case p.answered[m.PeerAddr]:
 			others, answers = others+1, answers+1
-		} else if !m.Fenced {
+		case !m.Fenced:
 			others++
 		}
 	}
@@ -114,10 +127,16 @@ func (c *Catalog) pollPeers(ctx context.Context, addrs []string) (fleetCopy, err
 		return fleetCopy{}, fmt.Errorf("%d other nodes answer, which is under half", answers)
 	case p.newest.Revision < c.before.Revision && !p.newest.Epochs.replaces(c.before.Epochs):
 		return fleetCopy{}, errors.New("the nodes that answer know less than this one did")
-	case !listed:
-		return fleetCopy{}, errors.New("they do not know this node, at this address and site")
+	case !p.newest.lists(c.self):
+		return fleetCopy{}, errNotListed
 	}
 	return p.newest, nil
+}
+
+var errNotListed = errors.New("they do not know this node, at this address and site")
+
+func (f fleetCopy) lists(self Member) bool {
+	return slices.ContainsFunc(f.members(), func(m Member) bool { return m.Name == self.Name && m.PeerAddr == self.PeerAddr && m.Site == self.Site })
 }
 
 // A peerPoll asks each address once.
@@ -129,10 +148,26 @@ type peerPoll struct {
 	newest   fleetCopy
 }
 
+// sample asks a few, and fails if asking the rest would almost surely be in vain. The next try draws others.
+func (p *peerPoll) sample(ctx context.Context, addrs []string) error {
+	notListed := func() bool { return p.newest.Following && !p.newest.lists(p.catalog.self) }
+	if !notListed() {
+		p.ask(ctx, addrs)
+	}
+	answers := len(slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return !p.answered[addr] }))
+	switch {
+	case notListed():
+		return errNotListed
+	case 4*answers < len(addrs):
+		return fmt.Errorf("%d of %d other nodes answer", answers, len(addrs))
+	}
+	return nil
+}
+
 func (p *peerPoll) ask(ctx context.Context, addrs []string) {
 	var group errgroup.Group
 	group.SetLimit(copiesAtOnce)
-	for _, addr := range nodeSet(addrs) {
+	for _, addr := range addrs {
 		group.Go(func() error {
 			theirs, err := p.fetch(ctx, addr)
 			p.mu.Lock()

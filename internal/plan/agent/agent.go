@@ -61,6 +61,7 @@ func New(self string, fleet *plan.Fleet, policy plan.Policy, random *rand.Rand) 
 	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]functionHolds{}}, witness: witness{}}
 	a.member = reporter{Agent: a, decisions: member.New(), driftAt: map[string]time.Duration{}}
 	a.member.uplink = uplink{Follower: follow.New(tuning.SiteSlack), agent: a, role: plan.Planner}
+	a.member.uplink.LeaveToOthers(tuning.SearchPerRank)
 	a.SetFleet(fleet)
 	return a
 }

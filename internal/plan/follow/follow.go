@@ -31,6 +31,7 @@ const (
 // A Follower is one node's choice of leader.
 type Follower struct {
 	slack      time.Duration
+	perRank    time.Duration // see LeaveToOthers
 	candidates []string
 	current    int
 	roundAt    time.Duration // of the next round, unless the leader is heard; 0 until the first Advance
@@ -79,6 +80,11 @@ type search struct {
 // New returns a follower that gives up a leader whose next message is slack overdue.
 func New(slack time.Duration) *Follower { return &Follower{slack: slack} }
 
+// LeaveToOthers is for followers whom a new leader calls on. One far down the list then waits perRank longer for each place,
+// before a search that has had no answer widens. Each probe may need a connection, and if all searched at once, their
+// handshakes would make the answers late and the searches widen, until everyone had dialled everyone.
+func (f *Follower) LeaveToOthers(perRank time.Duration) { f.perRank = perRank }
+
 // SetCandidates replaces the list. The last must be the node itself, which is
 // never given up. A change behind the leader leaves it in place.
 func (f *Follower) SetCandidates(candidates []string) {
@@ -86,7 +92,7 @@ func (f *Follower) SetCandidates(candidates []string) {
 		return
 	}
 	if kept := f.current + 1; f.candidates == nil || len(candidates) < kept || !slices.Equal(candidates[:kept], f.candidates[:kept]) {
-		*f = Follower{slack: f.slack, mistakesUntil: f.mistakesUntil}
+		*f = Follower{slack: f.slack, perRank: f.perRank, mistakesUntil: f.mistakesUntil}
 	}
 	f.candidates, f.search = candidates, search{}
 }
@@ -143,10 +149,11 @@ func (f *Follower) nextRound(now time.Duration) (leader, successors []string) {
 		f.retryAt, f.retried, f.gaveUpAt = now+retryEvery, 0, now
 		return nil, nil
 	}
+	f.roundAt = now + f.stretched(now, f.slack)/rounds
 	if s.successor == 0 {
 		s.width = max(firstWidth, widening*s.width)
+		f.roundAt += f.perRank * time.Duration(max(0, f.self()-f.current-firstWidth*widening))
 	}
-	f.roundAt = now + f.stretched(now, f.slack)/rounds
 	return []string{f.Leader()}, f.candidates[f.current+1 : min(f.current+s.width, f.self())]
 }
 
@@ -159,7 +166,8 @@ func (f *Follower) expect(now, next time.Duration) {
 func (f *Follower) Heard(now time.Duration, from string, next time.Duration) bool {
 	rank := slices.Index(f.candidates, from)
 	if s := &f.search; rank > f.current && f.Searching() && (s.successor == 0 || rank < s.successor) {
-		if s.successor = rank; s.round >= rounds {
+		s.successor, f.roundAt = rank, min(f.roundAt, now+f.stretched(now, f.slack)/rounds)
+		if s.round >= rounds {
 			f.roundAt = now
 		}
 	}
