@@ -61,7 +61,6 @@ func New(self string, fleet *plan.Fleet, policy plan.Policy, random *rand.Rand) 
 	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]functionHolds{}}, witness: witness{}}
 	a.member = reporter{Agent: a, decisions: member.New(), driftAt: map[string]time.Duration{}}
 	a.member.uplink = uplink{Follower: follow.New(tuning.SiteSlack), agent: a, role: plan.Planner}
-	a.member.uplink.LeaveToOthers(tuning.SearchPerRank)
 	a.SetFleet(fleet)
 	return a
 }
@@ -74,6 +73,7 @@ func (a *Agent) SetFleet(fleet *plan.Fleet) {
 	site := fleet.SiteOf(a.self)
 	a.fleet, a.site = fleet, site
 	a.member.uplink.setCandidates(fleet.Nodes(site), fleet.Nodes(site))
+	a.member.uplink.SetCrowd(len(fleet.Nodes(site)))
 	if a.planner != nil {
 		a.planner.uplink.setCandidates(fleet.Leads(), fleet.Relays())
 	}

@@ -31,7 +31,7 @@ const (
 // A Follower is one node's choice of leader.
 type Follower struct {
 	slack      time.Duration
-	perRank    time.Duration // see LeaveToOthers
+	crowd      crowd
 	candidates []string
 	current    int
 	roundAt    time.Duration // of the next round, unless the leader is heard; 0 until the first Advance
@@ -80,11 +80,6 @@ type search struct {
 // New returns a follower that gives up a leader whose next message is slack overdue.
 func New(slack time.Duration) *Follower { return &Follower{slack: slack} }
 
-// LeaveToOthers is for followers whom a new leader calls on. One far down the list then waits perRank longer for each place,
-// before a search that has had no answer widens. Each probe may need a connection, and if all searched at once, their
-// handshakes would make the answers late and the searches widen, until everyone had dialled everyone.
-func (f *Follower) LeaveToOthers(perRank time.Duration) { f.perRank = perRank }
-
 // SetCandidates replaces the list. The last must be the node itself, which is
 // never given up. A change behind the leader leaves it in place.
 func (f *Follower) SetCandidates(candidates []string) {
@@ -92,7 +87,7 @@ func (f *Follower) SetCandidates(candidates []string) {
 		return
 	}
 	if kept := f.current + 1; f.candidates == nil || len(candidates) < kept || !slices.Equal(candidates[:kept], f.candidates[:kept]) {
-		*f = Follower{slack: f.slack, perRank: f.perRank, mistakesUntil: f.mistakesUntil}
+		*f = Follower{slack: f.slack, crowd: f.crowd, mistakesUntil: f.mistakesUntil}
 	}
 	f.candidates, f.search = candidates, search{}
 }
@@ -124,7 +119,7 @@ func (f *Follower) Advance(now time.Duration) (preferred, successors []string) {
 	case f.current == f.self() || now < f.roundAt:
 	case f.roundAt == 0 || now > f.roundAt+f.stretched(now, f.slack)/2: // if this node was held up, the silence is not the leader's
 		f.noteFutileSearch(now)
-		f.expect(now, 0)
+		f.expect(now, f.crowd.firstWait(now))
 	default:
 		preferred, successors = f.nextRound(now)
 	}
@@ -152,7 +147,7 @@ func (f *Follower) nextRound(now time.Duration) (leader, successors []string) {
 	f.roundAt = now + f.stretched(now, f.slack)/rounds
 	if s.successor == 0 {
 		s.width = max(firstWidth, widening*s.width)
-		f.roundAt += f.perRank * time.Duration(max(0, f.self()-f.current-firstWidth*widening))
+		f.roundAt += f.crowd.wait(f.self() - f.current)
 	}
 	return []string{f.Leader()}, f.candidates[f.current+1 : min(f.current+s.width, f.self())]
 }

@@ -253,9 +253,6 @@ const (
 	// too. Those come first in the order of succession as lead.
 	SpareLeads = 5
 
-	// SearchPerRank is how much longer a large site's node waits to widen its search for a planner, for each that is ahead of it.
-	SearchPerRank = 10 * time.Millisecond
-
 	// RelayProbes is how many nodes are asked at once to reach a leader that is overdue.
 	RelayProbes = 3
 	// MaxRelays bounds the nodes that one message passes through.
