@@ -47,7 +47,10 @@ func (p *periodic) message() *Message {
 	return &Message{Report: p.Report, Orders: p.Orders, SiteReport: p.SiteReport, Plan: p.Plan}
 }
 
-var layout = pack.Layout[periodic]()
+var (
+	format = pack.NewFormat[periodic]()
+	layout = format.Layout()
+)
 
 // A packed payload opens with its Table, which no CBOR map does, and the layout.
 const packedHeader = 5
@@ -76,7 +79,7 @@ func (c *Codec) link(node string) *link {
 
 func (l *link) of(table Table) *streams {
 	if l.streams[table] == nil {
-		l.streams[table] = &streams{}
+		l.streams[table] = &streams{pack.Encoder[periodic]{Format: format}, pack.Decoder[periodic]{Format: format}}
 	}
 	return l.streams[table]
 }

@@ -54,8 +54,8 @@ func counter() func() Stream {
 
 func TestEveryValueIsReadAsWrittenAndStaysSo(t *testing.T) {
 	random, name := rand.New(rand.NewSource(1)), counter()
-	var e Encoder[sample]
-	var d Decoder[sample]
+	e := Encoder[sample]{Format: NewFormat[sample]()}
+	d := Decoder[sample]{Format: NewFormat[sample]()}
 	sent, got := []*sample{{}}, []*sample{{}}
 	for range 700 { // more than a stream has places, and more names than it numbers
 		next := vary(random, sent[len(sent)-1])
@@ -76,7 +76,7 @@ func TestOnlyChangesTakeBytes(t *testing.T) {
 	value := func(count int, names ...string) *sample {
 		return &sample{Double: 0.1, Lists: [][]string{names}, Table: map[string]inner{"a long name": {Count: 1}}, Inner: inner{Count: count}}
 	}
-	var e Encoder[sample]
+	e := Encoder[sample]{Format: NewFormat[sample]()}
 	e.Append(nil, value(1e9, "the first node", "the second node"), counter())
 	for _, c := range []struct {
 		value *sample
@@ -93,8 +93,8 @@ func TestOnlyChangesTakeBytes(t *testing.T) {
 }
 
 func TestAGapEndsTheStream(t *testing.T) {
-	var e Encoder[inner]
-	var d Decoder[inner]
+	e := Encoder[inner]{Format: NewFormat[inner]()}
+	d := Decoder[inner]{Format: NewFormat[inner]()}
 	name := counter()
 	first, _, third := e.Append(nil, &inner{Count: 1}, name), e.Append(nil, &inner{Count: 2}, name), e.Append(nil, &inner{Count: 3}, name)
 	d.Decode(first)
@@ -119,8 +119,8 @@ func TestLayoutFollowsTheFields(t *testing.T) {
 		retyped  struct{ A, B uint }
 		extended struct{ A, B, C int }
 	)
-	layout := Layout[[]struct{ A, B int }]()
-	if layout != Layout[[]same]() || layout == Layout[[]swapped]() || layout == Layout[[]retyped]() || layout == Layout[[]extended]() {
+	layout := NewFormat[[]struct{ A, B int }]().Layout()
+	if layout != NewFormat[[]same]().Layout() || layout == NewFormat[[]swapped]().Layout() || layout == NewFormat[[]retyped]().Layout() || layout == NewFormat[[]extended]().Layout() {
 		t.Error("the layouts are equal where the fields are not, or the reverse")
 	}
 }
@@ -128,12 +128,13 @@ func TestLayoutFollowsTheFields(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	random := rand.New(rand.NewSource(1))
 	for range 20 {
-		var e Encoder[sample]
+		e := Encoder[sample]{Format: NewFormat[sample]()}
 		first := vary(random, &sample{})
 		f.Add(e.Append(nil, first, counter()), e.Append(nil, vary(random, first), nil))
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var d, twin Decoder[sample]
+		d := Decoder[sample]{Format: NewFormat[sample]()}
+		twin := d
 		before, _ := d.Decode(first)
 		want, _ := twin.Decode(first)
 		d.Decode(second[:len(second)/2])

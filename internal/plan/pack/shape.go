@@ -2,10 +2,8 @@ package pack
 
 import (
 	"fmt"
-	"hash/fnv"
-	"io"
+	"hash/crc32"
 	"reflect"
-	"sync"
 )
 
 // A shape is what writer and reader need to know of a type.
@@ -36,18 +34,12 @@ const (
 	table // a map by name
 )
 
-var shapes sync.Map // by reflect.Type
+// A Format is how the values of one type are packed. Any number of streams may share it.
+type Format[T any] struct{ shape *shape }
 
-func shapeOf[T any]() *shape {
-	t := reflect.TypeFor[T]()
-	s, known := shapes.Load(t)
-	if !known {
-		s, _ = shapes.LoadOrStore(t, newShape(t))
-	}
-	return s.(*shape)
-}
+// NewFormat panics unless the type is plain data. Like CBOR, it leaves out unexported fields and those tagged "-".
+func NewFormat[T any]() Format[T] { return Format[T]{newShape(reflect.TypeFor[T]())} }
 
-// newShape panics unless the type is plain data. Like CBOR, it leaves out unexported fields and those tagged "-".
 func newShape(t reflect.Type) *shape {
 	s := &shape{typ: t, zero: reflect.Zero(t)}
 	switch k := t.Kind(); {
@@ -80,25 +72,21 @@ func newShape(t reflect.Type) *shape {
 	return s
 }
 
-// format changes with the way that values are written.
-const format = 1
+// version changes with the way that values are written.
+const version = 1
 
 // Layout is a hash of the names, order and kinds of all the type's fields.
-func Layout[T any]() uint32 {
-	hash := fnv.New32a()
-	fmt.Fprint(hash, format)
-	shapeOf[T]().describe(hash)
-	return hash.Sum32()
+func (f Format[T]) Layout() uint32 {
+	return crc32.ChecksumIEEE(f.shape.describe([]byte{version}))
 }
 
-func (s *shape) describe(w io.Writer) {
-	fmt.Fprint(w, s.typ.Kind(), "{")
+func (s *shape) describe(text []byte) []byte {
+	text = fmt.Append(text, s.typ.Kind(), "{")
 	if s.elem != nil {
-		s.elem.describe(w)
+		text = s.elem.describe(text)
 	}
 	for _, f := range s.fields {
-		fmt.Fprint(w, s.typ.Field(f.index).Name, " ")
-		f.describe(w)
+		text = f.describe(fmt.Append(text, s.typ.Field(f.index).Name, " "))
 	}
-	fmt.Fprint(w, "}")
+	return append(text, '}')
 }

@@ -3,7 +3,7 @@
 // it changes, and nobody has to say which fields those are.
 //
 // A stream begins with a whole value, and each further one builds on the last. A Decoder that has missed one reads
-// no more of that stream, and its Encoder must be told to begin another. Both ends need the same Layout.
+// no more of that stream, and its Encoder must be told to begin another. Both ends need the same Format.Layout.
 //
 // Successive values share the parts that did not change, so nobody may change a value once it is encoded or decoded.
 package pack
@@ -20,8 +20,10 @@ type Stream uint32
 // A payload opens with its Stream, and a byte for its place in that. The stream ends when the places are used up.
 const headerSize = 5
 
-// An Encoder's zero value is ready to use.
+// An Encoder is the writing end of a link. It needs only its Format to begin.
 type Encoder[T any] struct {
+	Format Format[T]
+
 	stream Stream
 	place  uint8 // of the next value; 0 begins a stream
 	last   *T
@@ -34,7 +36,7 @@ func (e *Encoder[T]) Append(dst []byte, value *T, name func() Stream) []byte {
 		e.stream, e.last, e.writer = name(), new(T), writer{}
 	}
 	e.writer.out = append(binary.LittleEndian.AppendUint32(dst, uint32(e.stream)), e.place)
-	e.writer.value(shapeOf[T](), reflect.ValueOf(e.last).Elem(), reflect.ValueOf(value).Elem())
+	e.writer.value(e.Format.shape, reflect.ValueOf(e.last).Elem(), reflect.ValueOf(value).Elem())
 	e.last, dst, e.writer.out = value, e.writer.out, nil
 	e.place++
 	return dst
@@ -47,12 +49,14 @@ func (e *Encoder[T]) Broken(stream Stream) *T {
 		return nil
 	}
 	last := e.last
-	*e = Encoder[T]{}
+	*e = Encoder[T]{Format: e.Format}
 	return last
 }
 
-// A Decoder's zero value is ready to use.
+// A Decoder is the reading end. It too needs only its Format.
 type Decoder[T any] struct {
+	Format Format[T]
+
 	stream Stream
 	next   int // the place that can be read; 0 before the first stream
 	last   *T
@@ -90,9 +94,9 @@ func (d *Decoder[T]) Decode(payload []byte) (*T, error) {
 	default:
 		*value, r.names = *d.last, d.names
 	}
-	if r.value(shapeOf[T](), reflect.ValueOf(value).Elem()); r.failed || len(r.in) > 0 {
+	if r.value(d.Format.shape, reflect.ValueOf(value).Elem()); r.failed || len(r.in) > 0 {
 		return nil, ErrMalformed
 	}
-	*d = Decoder[T]{stream, place + 1, value, r.names}
+	*d = Decoder[T]{d.Format, stream, place + 1, value, r.names}
 	return value, nil
 }
