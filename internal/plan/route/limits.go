@@ -20,6 +20,7 @@ const (
 	lasting
 	// excessive load has also overflowed the queue, which has not emptied since. Waiting
 	// then serves nobody more, and leaves a buyer who was refused no time to try again.
+	// That is not so where cores are the limit: their speed varies, and a long queue evens that out.
 	excessive
 )
 
@@ -27,7 +28,7 @@ func (r *Router) pressure(now time.Duration, here Prospect) pressure {
 	switch {
 	case here.FullFor == 0 || r.table.Expecting || r.table.NextInstance > 0:
 		return passing
-	case here.FullFor > here.Deadline && r.refusedAt > now-here.FullFor:
+	case here.AtLimit && here.FullFor > here.Deadline && r.refusedAt > now-here.FullFor:
 		return excessive
 	case here.FullFor > here.Deadline, r.refusedAt > 0 && now < r.refusedAt+here.Deadline: // refusals can keep a lane free
 		return lasting
@@ -37,32 +38,29 @@ func (r *Router) pressure(now time.Duration, here Prospect) pressure {
 
 // limits are the longest that one request may wait.
 type limits struct {
-	queue   time.Duration // as expected of any node's queue
-	total   time.Duration // the same, with the round trip to that node
-	startBy time.Duration // in fact, in this node's
-}
-
-func (l limits) allow(wait, roundTrip time.Duration) bool {
-	return wait <= l.queue && wait+roundTrip <= l.total
+	here, there time.Duration // as expected of this node's queue, and of another's
+	total       time.Duration // the latter, with the round trip to that node
+	startBy     time.Duration // in fact, in this node's
 }
 
 func (q *Question) limits(p pressure) limits {
 	// Estimates are rough, so only part of the budget is promised away.
 	rough := max(q.Budget*2/3-q.Service, q.Budget/4)
-	l := limits{queue: rough, total: rough, startBy: startBy(q.Budget, q.Service)}
+	l := limits{here: rough, there: rough, total: rough, startBy: startBy(q.Budget, q.Service)}
 	if p == passing || q.Service >= q.Deadline {
 		return l
 	}
 	// However little time is left, a lane needs its next request at hand.
 	least := min(q.Service, q.Deadline/16)
 	spare := max((q.Budget-q.Sooner)*7/8-q.Service*5/4, least)
-	l.total, l.startBy = min(l.total, spare), min(l.startBy, spare+least)
+	l.here, l.total, l.startBy = min(rough, spare), min(rough, spare), min(l.startBy, spare+least)
 	if p == excessive {
 		short := q.Deadline / 5
 		if q.Rank.OfCall() { // to refuse it wastes what its callers have done
 			short = q.Deadline / 3
 		}
-		l.queue = min(l.queue, max(short, q.Service))
+		// Another node that has a queue keeps its lanes busy without this request, so the hop would only waste CPU.
+		l.here, l.there = min(l.here, max(short, q.Service)), max(short/5, q.Service)
 	}
 	return l
 }

@@ -10,12 +10,12 @@ import (
 
 const ms = time.Millisecond
 
-// longestQueue is the longest wait that a request is let in for, at a node with no peers that has been full for a second.
+// longestQueue is the longest wait that a request is let in for, at a node with no peers.
 func longestQueue(table Table, a Attempts, service, fullFor time.Duration, overflowed bool) time.Duration {
 	const now = time.Minute
 	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
 	r.SetTable(now, &table, func(string) {})
-	here := Prospect{Wait: time.Second, Service: service, Deadline: testBudget, FullFor: fullFor, Admitted: true}
+	here := Prospect{Wait: time.Second, Service: service, Deadline: testBudget, FullFor: fullFor, AtLimit: true, Admitted: true}
 	if overflowed {
 		r.Place(now, &a, here, testBudget)
 	}
@@ -49,6 +49,24 @@ func TestQueuesAreCutShortOnlyByLoadThatLasts(t *testing.T) {
 	} {
 		if got := longestQueue(c.table, c.request, c.service, c.fullFor, c.overflowed); got != c.want {
 			t.Errorf("%s: it may wait %v, want %v", what, got, c.want)
+		}
+	}
+}
+
+func TestAnOverflowingNodeSendsOnlyWhereLanesMayFallIdle(t *testing.T) {
+	for _, c := range []struct {
+		atLimit bool
+		quoted  time.Duration
+		want    Verdict
+	}{{true, 5 * ms, Forward}, {true, 40 * ms, Refuse}, {false, 40 * ms, Forward}} {
+		const now = time.Minute
+		r := onePeer()
+		r.sent(peer)
+		r.replied(now, peer, c.quoted)
+		r.refusedAt = now
+		here := Prospect{Wait: time.Second, Service: testService, Deadline: testBudget, FullFor: time.Second, AtLimit: c.atLimit}
+		if got := r.choose(now, Question{Budget: testBudget, Prospect: here}).Verdict; got != c.want {
+			t.Errorf("%+v: the verdict is %v", c, got)
 		}
 	}
 }

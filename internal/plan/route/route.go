@@ -48,6 +48,7 @@ type Prospect struct {
 	Deadline      time.Duration // the function's
 	// FullFor is how long every request has had to wait here. It is 0 while the node can add an instance, or has none.
 	FullFor  time.Duration
+	AtLimit  bool // it has all the instances that its rights and room allow, and is not just short of cores
 	Admitted bool // it may join the queue
 
 	// See pool.Sizer.
@@ -135,7 +136,7 @@ func (r *Router) choose(now time.Duration, q Question) Choice {
 func (b *ballot) considerHere() {
 	// A wait for a start is no rough estimate, and makes nobody else wait longer.
 	awaitsStart := b.Standing && b.Grows && b.Wait <= b.limits.startBy
-	if !awaitsStart && !b.limits.allow(b.Wait, 0) {
+	if !awaitsStart && b.Wait > b.limits.here {
 		return
 	}
 	b.best, b.cost = Choice{Verdict: Queue}, b.Wait+b.Doubt
@@ -205,7 +206,7 @@ func (b *ballot) consider(c Choice, handicap time.Duration) {
 			handicap += min(pool.FirstAnswersWait(len(known.due), b.now-known.owedSince), maxQuote)
 		}
 	}
-	if b.limits.allow(wait, c.RoundTrip) && wait+handicap < b.cost {
+	if wait <= b.limits.there && wait+c.RoundTrip <= b.limits.total && wait+handicap < b.cost {
 		b.best, b.cost, b.due = c, wait+handicap, b.now+wait+c.RoundTrip+b.Service
 	}
 }
