@@ -55,7 +55,7 @@ The Java checkout has no wait here, and eight connections keep it full, which ma
 | NestJS: µs a request | 457, 426, 357; 505, 360, 360 | 711, 436, 408; 452, 353, 271 |
 
 So a Java clone compiles less in its first second, and about 130 ms more over ten, with no cost that shows in a request. Its log has some fifteen methods, nearly all of the thread pool.
-At the checkout's own pace, of 270 requests a second, it compiles for at most 3 ms in ten seconds, old or new.
+At the checkout's own pace, of 270 requests a second, it compiled for at most 11 ms in ten seconds before, and 3 ms now.
 
 ## A server that never becomes ready
 
