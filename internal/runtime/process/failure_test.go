@@ -70,7 +70,7 @@ func TestFitSaysWhatDiffers(t *testing.T) {
 		state[key] = value
 		return <-s.Fit(snapshot.Manifest{State: must(json.Marshal(state))})
 	}
-	if got := fit("CopyBytes", 123); got != (runtime.Fit{CopyBytes: 123, Concurrency: got.Concurrency, Replica: got.Replica, CostlyForks: true}) {
+	if got := fit("CopyBytes", 123); got != (runtime.Fit{CopyBytes: 123, Lanes: s.fn.Lanes(), Concurrency: got.Concurrency, Replica: got.Replica, CostlyForks: true}) {
 		t.Errorf("on its own machine: %+v", got)
 	}
 	if got := fit("Concurrency", 1.5); got.Concurrency != 1.5 {
