@@ -87,13 +87,14 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		&f.servableAt, &f.readyAt, &f.floorMetAt, &f.awaitingSince, &f.minimumMetAt, &f.rightsSufficedAt, &f.unservedSince, &f.reach.at)
 	c := &census{Input: in, policy: p.policy, function: f, fn: fn}
 	var service, calmService plan.MeanService
+	sites := make([]counted, len(in.Sites))
 	for i, site := range in.Sites {
-		at := slices.IndexFunc(site.Report.Functions, func(s plan.SiteSummary) bool { return s.Function == fn.Name })
-		if at < 0 {
+		s := site.summary(fn.Name)
+		if s == nil {
 			continue
 		}
-		s := &site.Report.Functions[at]
-		c.counted = append(c.counted, &counted{SiteSummary: s, name: site.Name, index: i})
+		sites[i] = counted{SiteSummary: s, name: site.Name, index: i}
+		c.counted = append(c.counted, &sites[i])
 		c.outlook.FleetReady += s.Ready
 		c.outlook.Outgoing += s.Outgoing
 		c.outlook.Lasting += s.Lasting

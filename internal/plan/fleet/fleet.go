@@ -33,6 +33,16 @@ type Site struct {
 	RoundTrips map[string]time.Duration // from the last report that had any
 }
 
+// summary returns nil if the site does not know the function.
+func (s *Site) summary(function string) *plan.SiteSummary {
+	for i := range s.Report.Functions {
+		if summary := &s.Report.Functions[i]; summary.Function == function {
+			return summary
+		}
+	}
+	return nil
+}
+
 // Input is all that a step goes by, beside what the planner remembers.
 type Input struct {
 	plan.View
@@ -45,6 +55,9 @@ type Input struct {
 // Step returns, for each site of the input, the plans of its functions.
 func (p *Planner) Step(in Input) [][]plan.SitePlan {
 	plans := make([][]plan.SitePlan, len(in.Sites))
+	for i := range plans {
+		plans[i] = make([]plan.SitePlan, 0, len(in.Functions))
+	}
 	called := map[string]bool{}
 	for _, fn := range in.Functions {
 		for _, callee := range fn.Calls {
