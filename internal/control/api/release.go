@@ -94,7 +94,7 @@ func (s *Server) writeFunction(ctx context.Context, given *apiv1.Command, functi
 
 func (s *Server) describeRevisions(ctx context.Context, fn catalog.Function) *apiv1.RevisionsResponse {
 	ready := map[string]int32{}
-	nodes, silent := s.statuses(ctx, s.config.Catalog.View().Members)
+	nodes, silent := s.statusesOf(ctx, s.config.Catalog.View().Members, fn.Spec.Name)
 	for _, node := range nodes {
 		for _, instance := range node.Instances {
 			if instance.Ready && instance.Function == fn.Spec.Name {

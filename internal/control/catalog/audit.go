@@ -10,11 +10,17 @@ import (
 )
 
 const (
-	// auditInterval keeps 800 nodes to 400 reads a second, which etcd answers in batches.
+	// auditInterval keeps pacedNodes to 400 reads a second, which etcd answers in batches.
 	auditInterval = 2 * time.Second
+	pacedNodes    = 800
 	// stallTime is how long a watch may take to deliver a command that its server has.
 	stallTime = 2 * maxPatience
 )
+
+// spaced stretches the interval of a read that every node makes, so that a fleet at rest asks no more of etcd than pacedNodes would.
+func (c *Catalog) spaced(interval time.Duration) time.Duration {
+	return interval * time.Duration(max(pacedNodes, len(c.View().Members))) / pacedNodes
+}
 
 // audit returns when the session no longer keeps the cache current. A server whose disk
 // hangs still answers probes, from its past, and its watches merely fall silent. It cannot
@@ -22,7 +28,7 @@ const (
 func (c *Catalog) audit(s *session) error {
 	var due int64 // a revision that the watch has yet to deliver
 	var since time.Time
-	for poll.Sleep(s.lifetime, auditInterval) {
+	for poll.Sleep(s.lifetime, c.spaced(auditInterval)) {
 		response, err := s.measure(gets(lastCommandKey, joinTokenKey))
 		if err != nil { // a new term, or the session's end
 			continue

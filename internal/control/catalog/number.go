@@ -21,7 +21,8 @@ func (c *Catalog) Number() int { return int(c.number.Load()) }
 
 // chooseNumber returns what a registration must add to its transaction for Number to be true. That of a node that is no member is free.
 func (c *Catalog) chooseNumber(ctx context.Context) (conditions []clientv3.Cmp, writes []clientv3.Op, err error) {
-	response, err := c.send(ctx, nil, gets(numbersPrefix, membersPrefix), nil)
+	memberNames := clientv3.OpGet(membersPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	response, err := c.send(ctx, nil, append(gets(numbersPrefix), memberNames), nil)
 	if err != nil {
 		return nil, nil, err
 	}

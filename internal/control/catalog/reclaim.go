@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,16 +18,32 @@ type Holding struct {
 
 // Holdings returns those of the nodes that have any rights now, by node.
 func (c *Catalog) Holdings(ctx context.Context) (map[string]Holding, error) {
-	r, err := c.read(ctx, ledgerPrefix)
+	return c.holdingsUnder(ctx, ledgerPrefix)
+}
+
+// HoldingsOf is Holdings for a few nodes. For many it returns the others' too, since one read of all is then cheaper.
+func (c *Catalog) HoldingsOf(ctx context.Context, nodes []string) (map[string]Holding, error) {
+	if len(nodes) > 100 { // etcd's default limit is 128 operations
+		return c.Holdings(ctx)
+	}
+	var prefixes []string
+	for _, node := range nodeSet(nodes) {
+		prefixes = append(prefixes, rightsPrefix(node))
+	}
+	return c.holdingsUnder(ctx, append(prefixes, holderKey(c.self.Name))...) // so that etcd must answer even for none
+}
+
+func (c *Catalog) holdingsUnder(ctx context.Context, prefixes ...string) (map[string]Holding, error) {
+	r, err := c.read(ctx, prefixes...)
 	if err != nil {
 		return nil, err
 	}
-	written := map[string]int64{}
-	for _, record := range r.records[ledgerPrefix] {
+	records, written := slices.Concat(slices.Collect(maps.Values(r.records))...), map[string]int64{}
+	for _, record := range records {
 		written[string(record.Key)] = record.ModRevision
 	}
 	holdings := map[string]Holding{}
-	for _, parcel := range decodeParcels(r.records[ledgerPrefix]) {
+	for _, parcel := range decodeParcels(records) {
 		if _, known := holdings[parcel.Node]; !known {
 			holdings[parcel.Node] = Holding{written[holderKey(parcel.Node)], map[string]int{}}
 		}

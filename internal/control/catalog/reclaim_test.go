@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,11 @@ func TestReclaimTakesOnlyTheIncarnationThatWasFenced(t *testing.T) {
 	holdings, err := a.Holdings(ctx)
 	if must(t, err); len(holdings) != 1 || holdings["b"].Rights["f"] != 6 {
 		t.Fatalf("the holdings are %+v", holdings)
+	}
+	for nodes, want := range map[string]map[string]Holding{"": {}, "a": {}, "a b": holdings} {
+		if got, err := a.HoldingsOf(ctx, strings.Fields(nodes)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("the holdings of [%s] are %+v, %v", nodes, got, err)
+		}
 	}
 
 	// The machine is powered off, and is back before its rights have been taken.

@@ -211,7 +211,7 @@ func (c *Catalog) runSession(turn int, patience, dialPatience time.Duration) err
 	c.current.set(s, nil)
 
 	var prober sync.WaitGroup
-	prober.Go(func() { s.end(s.probe(first.Header.RaftTerm, endTerm)) })
+	prober.Go(func() { s.end(s.probe(first.Header.RaftTerm, endTerm, c.spaced)) })
 	prober.Go(func() { s.end(c.audit(s)) })
 	s.end(c.follow(s))
 	prober.Wait()
@@ -234,9 +234,9 @@ func (s *session) beginTerm() (end func()) {
 
 // probe returns when the server is silent or stays without a leader. It asks
 // for no quorum, so that its cost to the leader does not grow with the fleet.
-func (s *session) probe(term uint64, endTerm func()) error {
+func (s *session) probe(term uint64, endTerm func(), spaced func(time.Duration) time.Duration) error {
 	for wait := probeInterval; ; {
-		if !poll.Sleep(s.lifetime, wait) {
+		if !poll.Sleep(s.lifetime, spaced(wait)) {
 			return nil
 		}
 		began := time.Now()

@@ -118,12 +118,12 @@ func Run(ctx context.Context, config Config) {
 }
 
 func (w *watcher) round(ctx context.Context) error {
-	holdings, err := w.holdings(ctx)
+	candidates, holdings, err := w.candidates(ctx)
 	if err != nil {
 		return err
 	}
 	began := w.now()
-	suspects := w.probe(ctx, w.candidates(holdings), holdings)
+	suspects := w.probe(ctx, candidates, holdings)
 	decisions := w.fencer.Review(began, w.now(), w.reach(), w.Supplies(), suspects)
 	known := w.fencer.Suspects()
 	maps.DeleteFunc(w.reachedBy, func(node, _ string) bool { return !slices.Contains(known, node) })
@@ -148,31 +148,41 @@ func (w *watcher) reach() fencing.Reach {
 	return reach
 }
 
-func (w *watcher) holdings(ctx context.Context) (map[string]catalog.Holding, error) {
+// candidates are the nodes to probe: the last round's suspects, or every holder if those do not
+// account for all the rights that are missing. Only then is the whole ledger read.
+func (w *watcher) candidates(ctx context.Context) (nodes []string, _ map[string]catalog.Holding, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	holdings, err := w.Catalog.Holdings(ctx)
+	holdings, err := w.Catalog.HoldingsOf(ctx, w.fencer.Suspects())
+	if err != nil {
+		return nil, nil, err
+	}
+	known := slices.DeleteFunc(w.fencer.Suspects(), func(node string) bool { return holdings[node].Rights == nil })
+	if w.explain(known, holdings) || time.Since(w.sweptAt) <= sweepPause {
+		return known, holdings, nil
+	}
+	if holdings, err = w.Catalog.Holdings(ctx); err != nil {
+		return nil, nil, err
+	}
+	w.sweptAt = time.Now()
 	delete(holdings, w.Name)
-	return holdings, err
+	return slices.Collect(maps.Keys(holdings)), holdings, nil
 }
 
-// candidates are the nodes to probe: the last round's suspects, or every holder if
-// those do not account for all the rights that are missing.
-func (w *watcher) candidates(holdings map[string]catalog.Holding) []string {
-	known := slices.DeleteFunc(w.fencer.Suspects(), func(node string) bool { return holdings[node].Rights == nil })
+// explain reports whether the suspects have all the rights that are missing.
+func (w *watcher) explain(suspects []string, holdings map[string]catalog.Holding) bool {
 	for function, supply := range w.Supplies() {
 		unexplained := supply.Stranded()
-		for _, node := range known {
+		for _, node := range suspects {
 			if w.reachedBy[node] == "" { // one that others reach may be reporting its rights through them
 				unexplained -= holdings[node].Rights[function]
 			}
 		}
-		if unexplained > 0 && time.Since(w.sweptAt) > sweepPause {
-			w.sweptAt = time.Now()
-			return slices.Collect(maps.Keys(holdings))
+		if unexplained > 0 {
+			return false
 		}
 	}
-	return known
+	return true
 }
 
 func (w *watcher) carryOut(ctx context.Context, d fencing.Decision, canvass func() map[string]string) {

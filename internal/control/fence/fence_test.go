@@ -187,9 +187,11 @@ func TestSuspectThatOthersReachHidesNoDeadNode(t *testing.T) {
 	supplies := map[string]fencing.Supply{"shop": {Minted: 4, Quota: 4, Held: 3}}
 	holdings := map[string]catalog.Holding{"cut": {Rights: map[string]int{"shop": 1}}, "dead": {Rights: map[string]int{"shop": 1}}}
 	w := &watcher{Config: Config{Supplies: func() map[string]fencing.Supply { return supplies }}, reachedBy: map[string]string{"cut": "far"}}
-	w.fencer.Review(0, 0, fencing.Reach{}, supplies, []fencing.Suspect{{Node: "cut", Rights: holdings["cut"].Rights}})
-	if probed := w.candidates(holdings); len(probed) != len(holdings) {
-		t.Errorf("only %v are probed", probed)
+	if w.explain([]string{"cut"}, holdings) {
+		t.Error("only the suspect is probed")
+	}
+	if !w.explain([]string{"cut", "dead"}, holdings) {
+		t.Error("all are probed, though the dead node is known")
 	}
 }
 
