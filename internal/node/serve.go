@@ -64,7 +64,6 @@ func (n *node) serve(stop context.Context) error {
 		return fmt.Errorf("opening the gateway: %w", err)
 	}
 	inner.Serve()
-	n.calls.ServeDirect(inner.ServeCall)
 	defer inner.Close()
 
 	n.loop.awaitOrders(stop)

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/sys/crew"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
@@ -34,17 +33,10 @@ type Listener struct {
 	conns  chan *Conn
 	closed chan struct{}
 	once   sync.Once
-
-	open  chan struct{} // closed once serve is set
-	serve func(hungUp context.Context, conn *Conn)
-	crew  *crew.Crew
 }
 
 // NewListener returns one with no backlog.
-func NewListener() *Listener {
-	closed := make(chan struct{})
-	return &Listener{conns: make(chan *Conn), closed: closed, open: make(chan struct{}), crew: crew.New(closed)}
-}
+func NewListener() *Listener { return &Listener{conns: make(chan *Conn), closed: make(chan struct{})} }
 
 func (l *Listener) Accept() (net.Conn, error) {
 	select {
@@ -79,7 +71,7 @@ func (c *Caller) Offer(ctx context.Context, socket Socket, callee string) error 
 	}
 }
 
-// Dial is Offer for a caller in the node itself, whose calls may stream. It returns the caller's end.
+// Dial is Offer for an instance that has no sockets of its own. It returns the instance's end.
 func (c *Caller) Dial(ctx context.Context, callee string) (rawio.Socket, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {

@@ -78,8 +78,8 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	} else if limits.Flags&abi.AskProtocol != 0 {
 		return nil, errors.New("only an https host chooses a protocol")
 	}
-	if callee, isCall := manifest.Callee(req.URL.Host); isCall {
-		return rules.callFunction(req, callee, limits)
+	if _, isCall := manifest.Callee(req.URL.Host); isCall {
+		rules.Owner, req = ownerOfCalls(rules.Caller), req.WithContext(context.WithValue(req.Context(), callerKey{}, rules.Caller))
 	}
 	transport, release, err := p.acquire(rules.Owner, limits)
 	if err != nil {
@@ -91,21 +91,16 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return rules.gather(resp)
-}
-
-// gather returns a whole response in package abi's format.
-func (r Rules) gather(resp *http.Response) ([]byte, error) {
 	// The body of a 101 is the bare connection, which no longer heeds ctx.
 	if resp.StatusCode < 200 || resp.StatusCode > 599 {
 		return nil, fmt.Errorf("the host answered with status %d, which cannot be passed on; protocol upgrades are not allowed", resp.StatusCode)
 	}
-	body, err := io.ReadAll(io.LimitReader(heldReader{resp.Body, r.Hold}, r.MaxBodyBytes+1))
+	body, err := io.ReadAll(io.LimitReader(heldReader{resp.Body, rules.Hold}, rules.MaxBodyBytes+1))
 	if err != nil {
 		return nil, err
 	}
-	if int64(len(body)) > r.MaxBodyBytes {
-		return nil, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", r.MaxBodyBytes)
+	if int64(len(body)) > rules.MaxBodyBytes {
+		return nil, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", rules.MaxBodyBytes)
 	}
 	if delete(resp.Header, abi.UncompressedHeader); resp.Uncompressed {
 		resp.Header.Set(abi.UncompressedHeader, "1")

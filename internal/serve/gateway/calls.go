@@ -14,7 +14,6 @@ import (
 	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/serve/dispatch"
-	"github.com/forktree/forktree/internal/sys/panics"
 	"github.com/forktree/forktree/internal/sys/rawio"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
@@ -178,22 +177,6 @@ func clientKeyOf(origin calls.Origin, requestID string) []byte {
 		return []byte(requestID)
 	}
 	return strconv.AppendUint(nil, hash.Sum64(), 16)
-}
-
-// ServeCall answers the one call on a connection that is in memory. It is for calls.Listener.ServeDirect.
-func (s *Server) ServeCall(hungUp context.Context, conn *calls.Conn) {
-	c := s.newClient(conn)
-	defer func() {
-		if bug := recover(); bug != nil {
-			panics.Report(s.log, "a function's call", bug)
-		}
-		c.close()
-	}()
-	defer context.AfterFunc(hungUp, c.hangUp.cancel)()
-	x := newExchange(c.connection)
-	defer x.release()
-	_ = x.readHeader() // the handler answers one that is unreadable
-	s.handler(x)
 }
 
 // rawStream leaves a call's socket as it is, since its instance watches what passes.

@@ -1,17 +1,13 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/serve/dispatch"
@@ -82,31 +78,4 @@ func TestDrainCutsNoCallOfAnInstanceThatHasItsGrace(t *testing.T) {
 			t.Errorf("a stream is open: %v, want %v", got, want)
 		}
 	}
-}
-
-func TestACallInMemoryIsAnsweredAndLeavesNothingHeld(t *testing.T) {
-	img := smallImage(t)
-	synctest.Test(t, func(t *testing.T) {
-		g, listener := newPerfectFleet(t, img, 1).functions[0].gateway, calls.NewListener()
-		defer listener.Close()
-		listener.ServeDirect((&Server{listener: listener, handler: g.Handle, budget: g.budget}).ServeCall)
-		caller := listener.NewCaller(manifest.Function{Name: "checkout", Calls: []string{"f"}, Timeout: time.Minute})
-		send := func(path string) (io.Reader, func()) {
-			answer, hangUp, err := caller.Send(t.Context(), "f", []byte("POST "+path+" HTTP/1.1\r\nHost: f\r\nContent-Length: 2\r\n\r\nhi"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			synctest.Wait()
-			return answer, hangUp
-		}
-		first, _ := send("/20ms")
-		_, hangUp := send("/1ms") // which waits behind the first
-		hangUp()
-		answer, err := io.ReadAll(first)
-		time.Sleep(time.Second)
-		ran := g.directory.Load().functions["f"].Counters()
-		if err != nil || !bytes.HasPrefix(answer, []byte("HTTP/1.1 200")) || ran.Answered != 1 || ran.Refused != 1 || g.budget.held.Load() != 0 || caller.Calling() {
-			t.Errorf("got %q, %v; the counts are %+v, and %d bytes are held", answer, err, ran, g.budget.held.Load())
-		}
-	})
 }
