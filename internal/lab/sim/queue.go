@@ -21,7 +21,7 @@ func (d *deployment) enqueue(v *visit) {
 	v.request = request
 	switch {
 	case held:
-		d.hold(v)
+		d.hold(v, d.now)
 	case request == nil:
 		v.failed(overShare)
 	default:
@@ -43,13 +43,13 @@ func (d *deployment) await(v *visit) {
 	}
 }
 
-func (d *deployment) hold(v *visit) {
-	d.after(instances.HoldStep, func() {
+func (d *deployment) hold(v *visit, began time.Duration) {
+	d.after(instances.HoldStep(d.now-began, v.startBy-d.now), func() {
 		switch {
 		case d.now > v.startBy:
 			v.refuse(queuedOut)
 		case d.core.Holds(v.buyer.client):
-			d.hold(v)
+			d.hold(v, began)
 		default:
 			v.sentBack()
 		}

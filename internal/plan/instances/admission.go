@@ -12,8 +12,11 @@ import (
 // A request that is to run here goes through Join, TakeIdle or Enqueue, Start and Finish, and then its lane is Released.
 // One that gets no further than Join, or that Start turns down, ends with Abandon.
 
-// HoldStep is how often a request that is held looks again. It is held for about as long as one request takes.
-const HoldStep = time.Millisecond
+// HoldStep is how soon a request that has been held for so long looks again. It is held for about as long as one
+// request takes. The steps grow, or a flood that is held for its whole deadline would cost hundreds of wake-ups each.
+func HoldStep(held, left time.Duration) time.Duration {
+	return max(time.Millisecond, min(held/8, left))
+}
 
 // Outlook returns how long a request would wait here, and then run.
 func (p *Pool) Outlook() (wait, service time.Duration) { return p.outlook(p.State()) }

@@ -84,8 +84,9 @@ func (p *Pool) join(client fair.Client) (_ *fair.Request, held bool) {
 
 // hold returns ErrRecheck once the client's requests are no longer held.
 func (p *Pool) hold(ctx context.Context, client fair.Client, startBy time.Time) error {
+	began := time.Now()
 	for held := true; held; held = p.holds(client) {
-		switch time.Sleep(instances.HoldStep); {
+		switch time.Sleep(instances.HoldStep(time.Since(began), time.Until(startBy))); {
 		case ctx.Err() != nil:
 			return ErrHungUp
 		case time.Now().After(startBy):
