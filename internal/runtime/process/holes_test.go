@@ -38,3 +38,23 @@ answer = sorted(set(ctypes.string_at(RUNS[1] - HOLE - 1, HOLE + 2)))`, "[0, 1, 2
 		expect(t, in, `ctypes.memset(CODE, 8, 1); answer = mappings(CODE, CODE + 1), set(ctypes.string_at(CODE + 1, MB - 1))`, "([(4, 'rwxp', True)], {9})")
 	}
 }
+
+func TestChangedPagesOfAClassArchiveAreSharedAndThoseOfOtherFilesAreNot(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, holedHeap+`
+FILES = {"/tmp/classes.jsa": 3072 * MB, "/tmp/table": 3088 * MB}
+for name, at in FILES.items():
+    with open(name, "w+b") as file:
+        file.write(b"".join(bytes([i]) * MB for i in range(5)))
+        file.flush()
+        call("mmap", at, 4 * MB, 3, 0x100002, file.fileno(), MB)
+    ctypes.memset(at + MB - PAGE, 7, MB + PAGE)
+    ctypes.memset(at + 3 * MB, 8, PAGE)`)
+	lazy, _ := s.lazy()
+	for _, img := range []*image.Image{lazy.Image, s.onStandby()} {
+		in := s.clone(img)
+		expect(t, in, `answer = [[shared for _, _, shared in mappings(at, at + 4 * MB)] for at in FILES.values()]`, "[[False, True, False], [False]]")
+		expect(t, in, `answer = {str([sorted(set(ctypes.string_at(at + i * MB, MB))) for i in range(4)]) for at in FILES.values()}`,
+			"{'[[1, 7], [7], [3], [4, 8]]'}")
+	}
+}

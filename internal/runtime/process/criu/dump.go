@@ -144,7 +144,7 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 			pinned, err = s.pinned(process.Threads)
 		}
 		if err == nil {
-			c.Extents[pid], err = s.split(pid, wipedOnFork(string(smaps)), pinned)
+			c.Extents[pid], err = s.split(pid, string(smaps), pinned)
 		}
 		if err == nil {
 			err = s.spareReservations(pid)
@@ -221,7 +221,12 @@ func (s *splitter) decode(name string, entry proto.Message) (*crit.CriuImage, er
 
 // split moves a process's lazy pages to memory, and rewrites its page map and
 // its file of pages to hold only the others.
-func (s *splitter) split(pid int, wiped []pager.Extent, pinned []uint64) (pager.Extents, error) {
+func (s *splitter) split(pid int, smaps string, pinned []uint64) (pager.Extents, error) {
+	wiped := wipedOnFork(smaps)
+	var archives pager.Extents
+	if s.shares {
+		archives = classArchives(smaps)
+	}
 	name := fmt.Sprintf("pagemap-%d.img", pid)
 	index, err := s.decode(name, &pagemap.PagemapHead{})
 	if err != nil {
@@ -246,11 +251,11 @@ func (s *splitter) split(pid int, wiped []pager.Extent, pinned []uint64) (pager.
 
 	var lazy, eager pager.Extents // with offsets into pages
 	var offset uint64
-	index.Entries = slices.DeleteFunc(index.Entries, func(entry *crit.CriuEntry) bool {
-		run, ok := entry.Message.(*pagemap.PagemapEntry)
-		if !ok {
-			return false
-		}
+	anyLazy := false
+	runs := slices.Clone(index.Entries[1:])
+	index.Entries = index.Entries[:1]
+	for _, entry := range runs {
+		run := entry.Message.(*pagemap.PagemapEntry)
 		count := max(run.GetNrPages(), uint64(run.GetCompatNrPages())) // CRIU 4.2 moved it to the first
 		e := pager.Extent{Start: run.GetVaddr(), End: run.GetVaddr() + count*uint64(os.Getpagesize()), Offset: offset}
 		offset += e.End - e.Start
@@ -258,17 +263,20 @@ func (s *splitter) split(pid int, wiped []pager.Extent, pinned []uint64) (pager.
 		if e.Start < space.GetMmEnvEnd() && space.GetMmArgStart() < e.End {
 			run.Flags = new(run.GetFlags() &^ lazyFlag)
 		}
-		if run.GetFlags()&lazyFlag == 0 {
-			eager = append(eager, e)
-			return false
+		if run.GetFlags()&lazyFlag != 0 {
+			lazy, anyLazy = append(lazy, e), true
+			continue
 		}
-		lazy = append(lazy, e)
-		return true
-	})
+		detached, rest := detach(space, e, archives)
+		lazy, eager = append(lazy, detached...), append(eager, rest...)
+		for _, part := range rest {
+			index.Entries = append(index.Entries, &crit.CriuEntry{Message: narrowed(run, part)})
+		}
+	}
 	if info, err := pages.Stat(); err != nil || uint64(info.Size()) != offset {
 		return nil, errors.New("this version of CRIU lays its pages out in an unknown way; use one from 3.17 to 4.2")
 	}
-	if len(lazy) == 0 {
+	if !anyLazy {
 		return nil, ErrNothingLazy
 	}
 	if s.allBytes += int64(offset); s.allBytes > s.room {

@@ -104,20 +104,25 @@ func describeMappings(maps io.Reader, extents pager.Extents) (held []holding, er
 		if err != nil {
 			return nil, err
 		}
-		if !isFile {
-			for _, e := range extents {
-				if e.Shared && start <= e.Start && e.Start < end {
-					mappings = append(mappings, mapping{e.Start, e.End, nameless + " " + access})
-				}
+		rest := pager.Extents{{Start: start, End: end}}
+		for _, e := range extents {
+			if !e.Shared {
+				continue
 			}
+			if rest = rest.Without(e.Start, e.End); start <= e.Start && e.Start < end {
+				mappings = append(mappings, mapping{e.Start, e.End, nameless + " " + access})
+			}
+		}
+		if !isFile {
 			continue
 		}
-		m := mapping{start: start, end: end}
 		file, hasPath := describeFile("/" + name)
-		if m.file = file + " " + access; hasPath {
-			m.file += fmt.Sprintf(" from %x", m.start-offset)
+		if file += " " + access; hasPath {
+			file += fmt.Sprintf(" from %x", start-offset)
 		}
-		mappings = append(mappings, m)
+		for _, part := range rest {
+			mappings = append(mappings, mapping{part.Start, part.End, file})
+		}
 	}
 	slices.SortFunc(mappings, func(a, b mapping) int { return cmp.Compare(a.start, b.start) })
 	for i, m := range mappings {
