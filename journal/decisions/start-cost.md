@@ -1,0 +1,65 @@
+# What a start costs
+
+**Problem.** On full cores a step is lost to the processor time of its starts. On quiet cores one took 59 ms in Node.js, 116 in Java, and 11 for a Go function
+with its blank process. The target for servers was 0.6 times that. **It is missed.** Go's waves lose next to nothing now.
+
+Test bed: five cores of a 32-core Xeon VM whose other cores were busy, so all times are about 1.5 times the quiet ones. Linux 7.3, CRIU 3.17.
+
+## Servers
+
+The checkouts as container images, from snapshots that were some minutes old. Each row is `perf record -C` over 20 starts with their first answers and ends, in ms
+for each. Two runs. The warden's code did not change, so its column shows the noise.
+
+| | Node | CRIU | Warden | Server | All, with the kernel's threads |
+|---|---|---|---|---|---|
+| **Node.js** before | 33, 38 | 19, 19 | 16, 16 | 15, 14 | 91, 95 |
+| fewer calls to look at threads | 32, 34 | 19, 18 | 16, 15 | 16, 14 | 88, 86 |
+| and holes bridged, and compiled code shared | 22, 23 | 17, 17 | 16, 16 | 14, 15 | **73, 76** |
+| **Java** before | 42, 45 | 39, 43 | 16, 17 | 63, 69 | 168, 183 |
+| fewer calls to look at threads | 43, 41 | 44, 42 | 17, 16 | 69, 68 | 189, 180 |
+| and holes bridged, and compiled code shared | 39, 36 | 44, 41 | 16, 16 | 75, 68 | 186, 172 |
+
+The first change also holds for older snapshots. The others are made as a snapshot is taken, in a form that earlier releases read.
+
+- **Holes.** V8 leaves 256 KB unmapped wherever it has freed a page, so the heap was 140 mappings. The kernel maps a huge page in one fault only if it lies wholly in one mapping,
+  and else 64 KB. The snapshot now holds zeros for small holes, which adds 2% to it. Mapping ahead fell from 19 ms to 9. A program can notice: such a hole is no longer free for `MAP_FIXED_NOREPLACE`.
+- **Compiled code,** 9 MB in Java, was copied since it can be run. The node saves 5 ms, and the server pays for the pages that it then writes.
+- **Class archives.** A JVM relocates its own, so CRIU copied 11.8 MB of changed file pages into each clone. It is now 1.5. `-Xshare:off` did the same, but classes that a clone
+  loads later would come slower. `-XX:ArchiveRelocationMode=0` would fix the archive's address, which the JVM varies for safety. Sharing changed pages of any file would be wrong after `MADV_DONTNEED`.
+
+What stands in the way, in the same units:
+
+| | Node.js | Java | It would take |
+|---|---|---|---|
+| Filling and emptying page tables for 700 to 800 MB | 14 | 17 | Huge entries, which the first write to each undoes |
+| CRIU | 17 | 30 | A restorer of our own. Its bare start is 4.5, and it steps each of Java's 57 threads through its last calls |
+| The warden, with its namespaces and cgroups | 22 | 22 | A small program of its own. Its work is 3, and the rest is mostly Go's start in a 100 MB program |
+| The server's overdue timers and first request | 7 | about 50 | Having the parent do them. The JVM frees its compilers' memory every 5 s and sweeps its code, and Jetty's timeouts load classes |
+
+## Go functions
+
+Go runs the initialisers of all packages that are ready in the order of their paths. A worker imported `net`, `math/big`, `path/filepath` and `runtime/debug`, which sort late, and
+so waited for 336 packages. Without them it waits for 125. A blank worker now takes 10.7 ms for 16.3, and 1.8 MB for 4.2. The warden cannot follow, since `archive/tar` needs `path/filepath`.
+
+A blank process was replaced 20 ms after it was taken. So the waiting ones saved a wave no processor time at all. They are now replaced once no start has come for 250 ms, and there are four
+for two. A server's spare cells wait likewise, which was not measured by itself. The simulator still models two that are replaced at once.
+
+`forktree-lab bench scenarios/hard/waves-12.yaml --standby on`, with seeds 41, 42 and 43, in turn:
+
+| | Lost, % | p99, ms | `clone_ms` | Forks | Cost ratio |
+|---|---|---|---|---|---|
+| c03f4e22 | 11.7, 6.0, 5.6 | 256 to 292 | 79 to 119 | 279 to 316 | 3.8 to 4.6 |
+| [instances stay between waves](lulls.md) | 4.9, 2.0 | 232 to 269 | 111 to 151 | 73 to 75 | 6.1 to 6.5 |
+| and the worker starts early | 1.2, 1.7 | 197 to 210 | 101 to 126 | 65 to 75 | 6.2 to 6.3 |
+| **and four blanks, replaced after the wave** | 0.01, 0, 0.01 | 77 to 128 | 32 to 36 | 76 to 86 | 5.6 to 6.1 |
+
+The last two rows also have other changes of that day, to admission among them.
+
+`hard/step-16` was cut down to the five cores: three nodes, a quota of 15, and 62 to 1,406 requests a second, in 100 ms and not 300. With `--concurrency default` and two seeds it lost
+nothing. Its p99 was 25 to 32 ms in Go, 70 to 86 in Node.js, and 16 to 19 in Java. It was not run at full size, nor on c03f4e22.
+
+## Wrong guesses
+
+- **Looking at threads is a tenth of Java's start,** so cheaper reads would show. They are within the noise: most of that time is the kernel's, in making the files' text.
+- **`getrusage` of the children counts a clone.** It misses processes that end with their namespace, which was two thirds of Java's cell.
+- **GnuTLS's constructor is much of CRIU's start.** Without it `criu --version` took the same 4.5 ms.
