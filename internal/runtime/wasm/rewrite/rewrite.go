@@ -78,7 +78,7 @@ func Module(module []byte) (edited []byte, data []Segment, err error) {
 				edited = appendVector(append(edited, customSection), hints)
 			}
 		case dataSection:
-			s.body, data, err = takeData(s.body, byID[dataCountSection] != nil)
+			s.body, err = takeData(s.body, byID[dataCountSection] != nil, func(s Segment) { data = append(data, s) })
 		}
 		if err != nil {
 			return nil, nil, err
@@ -97,11 +97,17 @@ func editGoCode(code, imports []byte) (edited, hints []byte, err error) {
 
 // Data returns what Module takes out, and does none of its other work.
 func Data(module []byte) (data []Segment, err error) {
+	err = EachSegment(module, func(s Segment) { data = append(data, s) })
+	return data, err
+}
+
+// EachSegment is Data with no list, which for a Go program has 100,000 entries.
+func EachSegment(module []byte, take func(Segment)) error {
 	_, byID, err := split(module)
 	if body := byID[dataSection]; body != nil {
-		_, data, err = takeData(body, false)
+		_, err = takeData(body, false, take)
 	}
-	return data, err
+	return err
 }
 
 func split(module []byte) (sections []section, byID map[byte][]byte, err error) {
@@ -147,7 +153,7 @@ func addExports(exports, globals, start []byte) ([]byte, error) {
 
 // takeData removes the active segments. Code can name segments by number only
 // in a module that has a data count; there, empty ones keep their places.
-func takeData(body []byte, numbered bool) (kept []byte, taken []Segment, err error) {
+func takeData(body []byte, numbered bool, take func(Segment)) (kept []byte, err error) {
 	r := reader{rest: body}
 	count := r.uint32()
 	kept = binary.AppendUvarint(nil, uint64(count))
@@ -160,16 +166,18 @@ func takeData(body []byte, numbered bool) (kept []byte, taken []Segment, err err
 			if mode == activeIndexedSegment {
 				r.uint32() // there is only one memory
 			}
-			taken = append(taken, Segment{Offset: r.constant(), Bytes: r.vector()})
+			take(Segment{Offset: r.constant(), Bytes: r.vector()})
 		default:
 			r.fail(errDamaged)
 		}
-		kept = appendVector(append(kept, passiveSegment), passive)
+		if numbered {
+			kept = appendVector(append(kept, passiveSegment), passive)
+		}
 	}
 	if !numbered {
 		kept = []byte{0}
 	}
-	return kept, taken, r.err
+	return kept, r.err
 }
 
 func appendVector(dst, content []byte) []byte {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -21,10 +22,6 @@ import (
 // boot is a cold start. Before a snapshot, linear memory is a shared mapping of the
 // memory file, so the capture is in the node's hands without being copied.
 func (w *worker) boot(module []byte) (schedules []byte, err error) {
-	data, err := rewrite.Data(module)
-	if err != nil {
-		return nil, err
-	}
 	if w.guest, err = w.instantiate(); err != nil {
 		return nil, err
 	}
@@ -34,12 +31,15 @@ func (w *worker) boot(module []byte) (schedules []byte, err error) {
 			return nil, err
 		}
 	}
-	for _, segment := range data {
+	var misplaced error
+	err = rewrite.EachSegment(module, func(segment rewrite.Segment) {
 		place, err := g.bytes(uint64(segment.Offset), uint64(len(segment.Bytes)))
-		if err != nil {
-			return nil, errors.New("a data segment lies outside the module's memory")
+		if copy(place, segment.Bytes); err != nil {
+			misplaced = errors.New("a data segment lies outside the module's memory")
 		}
-		copy(place, segment.Bytes)
+	})
+	if err := cmp.Or(err, misplaced); err != nil {
+		return nil, err
 	}
 	discard(module)
 	for _, name := range []string{rewrite.StartExport, initializeExport} {
