@@ -30,4 +30,7 @@ Replicas that start in 2 s, with `idle: 5m` and four waves of about 620 requests
 A wave that moves to another site finds the rights in use. With a quota of 28 for 20 busy instances, that site reached 20 instances after 3 s in place of 2.
 Its buyers were served by the first site's meanwhile, with the same p99 and none lost.
 
+**A wrong guess: idle instances harm nobody.** They used up the rights, so a node whose lanes were held by slow requests was told that the site could start no more, and held
+its clients to their shares. One request in 1,268 was refused beside ten free lanes, in 14 of 600 runs of a test. They now count as instances that could start, and it is none of 600.
+
 Not tried: keeping instances only where a start outlasts the deadline. Clones start in 25 ms on idle cores, and it is on full ones that they are missed.

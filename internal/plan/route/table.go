@@ -21,7 +21,8 @@ type Table struct {
 	NextInstance time.Duration `cbor:",omitempty"`
 	// SlowRequests says that replies are too rare to route by, so that free lanes count.
 	SlowRequests bool `cbor:",omitempty"`
-	// Startable is how many more instances its nodes, and those of Sites, have rights and room for. It is given with SlowRequests.
+	// Startable is how many more instances its nodes, and those of Sites, have rights and room for, or keep idle
+	// through a lull. It is given with SlowRequests.
 	Startable int `cbor:",omitempty"`
 	// Senders is how many nodes may turn to the same node of another site at once.
 	Senders int `cbor:",omitempty"`

@@ -20,12 +20,16 @@ func runner(name string, ready, live int, start time.Duration) *Node {
 	return &Node{Name: name, Report: &plan.Report{Functions: []plan.NodeReport{report}}, Heat: heat.Report{Room: 8, FreeRoom: 8 - live}}
 }
 
-func targets(p *Planner, now time.Duration, a, b *Node) [2]int {
-	out := p.Step(Input{Nodes: []*Node{a, b}, View: plan.View{
+func orders(p *Planner, now time.Duration, a, b *Node) [][]plan.Order {
+	return p.Step(Input{Nodes: []*Node{a, b}, View: plan.View{
 		Now: now, Self: "a", Site: "s", Fleet: plan.NewFleet(map[string]string{"a": "s", "b": "s"}), Holds: oneHold{},
 		Functions: []*plan.Function{{Name: "f", Snapshot: "v1", Quota: 8, Minted: 8, Idle: time.Minute}},
-	}})
-	return [2]int{out.Orders[0][0].Instances, out.Orders[1][0].Instances}
+	}}).Orders
+}
+
+func targets(p *Planner, now time.Duration, a, b *Node) [2]int {
+	all := orders(p, now, a, b)
+	return [2]int{all[0][0].Instances, all[1][0].Instances}
 }
 
 // A node that has just restarted begins an instance for the first request that enters it.
@@ -57,5 +61,23 @@ func TestScaleInSparesTheNodeWithStreams(t *testing.T) {
 		if got := targets(p, time.Hour, nodes[0], nodes[1]); got[streaming] != 1 || got[1-streaming] != 0 {
 			t.Errorf("node %d has the streams, and the nodes are to run %v", streaming, got)
 		}
+	}
+}
+
+// Clients are held to their shares of a node's lanes only once the site has no more to give.
+func TestInstancesOfALullCountAsOnesThatCouldStart(t *testing.T) {
+	p := New(plan.Default{}, rand.New(rand.NewPCG(1, 2)), nil)
+	nodes := []*Node{runner("a", 4, 4, time.Millisecond), runner("b", 4, 4, time.Millisecond)}
+	var order plan.Order
+	for age := time.Duration(0); age < 5*time.Second; age += 25 * time.Millisecond {
+		for _, n := range nodes {
+			if n.Report.Functions[0].Claimed = 0.5; age < time.Second {
+				n.Report.Functions[0].Claimed = 4
+			}
+		}
+		order = orders(p, time.Hour+age, nodes[0], nodes[1])[0][0]
+	}
+	if order.Instances != 4 || order.Routes.Startable < 5 {
+		t.Errorf("a node is to run %d, and is told that %d more could serve", order.Instances, order.Routes.Startable)
 	}
 }

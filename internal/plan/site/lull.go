@@ -56,6 +56,13 @@ func (s *survey) bridgeLull() {
 	rights := s.total(func(n *surveyed) int { return n.Rights - n.Leaving - min(s.forSuccessor(n), 1) }) - s.plan.Owed
 	kept := min(s.lull.busiest, rights, cmp.Or(s.plan.Most, rights))
 	if kept > max(1, s.total(func(n *surveyed) int { return n.target })) { // size sees to a last instance
+		needed := make([]int, len(s.members))
+		for i, n := range s.members {
+			needed[i] = n.target
+		}
 		s.raiseTargets(s.members, kept, func(n *surveyed) int { return min(n.lasting(), n.limit(), n.worthKeeping) })
+		for i, n := range s.members {
+			n.unneeded = n.target - needed[i]
+		}
 	}
 }

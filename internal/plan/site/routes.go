@@ -57,7 +57,7 @@ func (s *survey) commonRoutes() (_ *route.Table, places []uint32) {
 	}
 	for _, n := range s.members {
 		t.Expecting = t.Expecting || n.receiving()
-		t.Startable += max(0, min(n.Limit, n.mostInstances())-n.Ready) * btoi(slowRequests && n.fast() && s.policy.Automatic())
+		t.Startable += max(0, min(n.Limit, n.mostInstances())-(n.Ready-n.unneeded)) * btoi(slowRequests && n.fast() && s.policy.Automatic())
 		if n.Capacity == 0 {
 			continue
 		}

@@ -106,6 +106,7 @@ type surveyed struct {
 	keepsImage bool    // it may be given one though it has no room
 	expects    float64 // see weighCrowds
 	target     int
+	unneeded   int // of target, the ready instances that stay only through a lull
 	keep       *int
 	follow     *plan.Fetch // a feed that has just changed
 	pending    *plan.Fetch
