@@ -82,6 +82,7 @@ Read these first, in this order.
 - [short-warm-ups](short-warm-ups.md): hurrying the parent's compiler, so that a deploy takes seconds
 - [default-concurrency](default-concurrency.md): counting the requests that a server overlaps, and why not a constant
 - [cheap-starts](cheap-starts.md): mapping by the kernel, and frozen spares
+- [start-cost](start-cost.md): where a start's processor time goes, and what could be taken out
 - [go-lanes](go-lanes.md): several requests in one Go instance
 - [go-jumps](go-jumps.md): a request's CPU, beside nginx and native Go
 - [outbound-connections](outbound-connections.md): connections follow the calls that are open

@@ -39,7 +39,8 @@ What stands in the way, in the same units:
 ## Go functions
 
 Go runs the initialisers of all packages that are ready in the order of their paths. A worker imported `net`, `math/big`, `path/filepath` and `runtime/debug`, which sort late, and
-so waited for 336 packages. Without them it waits for 125. A blank worker now takes 10.7 ms for 16.3, and 1.8 MB for 4.2. The warden cannot follow, since `archive/tar` needs `path/filepath`.
+so waited for 336 packages. Without them it waits for 125. A blank worker now takes 10.7 ms for 16.3, and 1.8 MB for 4.2. Without `runtime/debug` it cannot free a replica's garbage, so it makes none: the first try left 10 to 16 MB in each.
+The warden cannot follow, since `archive/tar` needs `path/filepath`.
 
 A blank process was replaced 20 ms after it was taken. So the waiting ones saved a wave no processor time at all. They are now replaced once no start has come for 250 ms, and there are four
 for two. A server's spare cells wait likewise, which was not measured by itself. The simulator still models two that are replaced at once.
