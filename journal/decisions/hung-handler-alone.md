@@ -18,6 +18,9 @@ outlived. A second hung handler still has the instance replaced, so one that kee
 **Wrong guess.** One `grace` seemed enough, as with more lanes. But the stop that used to follow gave a slow handler another, and one that
 works on after its answer would have lost that work. So with one lane it gets two before it is held.
 
+That second `grace` then failed `TestPostgres` in CI: a buyer was refused where a successor used to be ready. The pool had never counted a lane that
+an overdue handler keeps. Now it starts another instance once the only lane has been overdue for a second (`TestAnotherInstanceServesWhileAHungHandlerHasTheOnlyLane`).
+
 **Costs.** The lane is taken for a `grace` longer, also under a handler that spins, and in modules of an earlier SDK, which are still replaced.
 A program with no locks that marks a table as loaded, and then hangs in the load, keeps the empty table.
 

@@ -1,7 +1,6 @@
 package wasm_test
 
 import (
-	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -104,12 +102,10 @@ func TestTimeOutInAnInstanceThatIsSlowToCollectCutsNoWorkOff(t *testing.T) {
 	fn, module := u.function(t, "slow ticker")
 	fn.Env["START"], fn.MemoryLimitBytes, fn.DirtyBudgetBytes = "chain", 1024<<20, 400<<20
 	s := newSubject(t, fn, module)
-	s.fn.Timeout, s.fn.Grace = 4*time.Second, 6*time.Second
+	s.fn.Grace = 6 * time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=13000&url="+u.URL+"/receipt") // three seconds after the handler has been given up
-	if _, err := wasmtest.Get(clone, "/sleep?ms=12000"); !errors.Is(err, runtime.ErrTimeout) {
-		t.Fatalf("a slow request gave %v", err)
-	}
+	get(t, clone, "/after?ms=29000&url="+u.URL+"/receipt") // three seconds after the second handler has been given up
+	hangTwice(t, clone)
 	awaitGone(t, clone)
 	if !slices.Contains(u.take(), "/receipt") {
 		t.Errorf("no receipt was sent, and %q was cut off", clone.CutOff())

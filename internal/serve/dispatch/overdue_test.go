@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -52,4 +54,54 @@ func TestInstanceIsReplacedAfterATimeOutOnlyIfItDoesNotRecover(t *testing.T) {
 	if why := <-reasons; why != runtime.ErrTimeout.Error() {
 		t.Errorf("it ended because %s", why)
 	}
+}
+
+// A hanger's instances take one request at a time, and one for /hang keeps the lane for a minute past its timeout.
+type hanger struct{ *freezer }
+
+type hangingProcess struct{ runtime.Instance }
+
+func (h hanger) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
+	process, err := h.freezer.Clone(ctx, spec)
+	return hangingProcess{process}, err
+}
+
+func (hangingProcess) InvokePipelined(_ context.Context, _, request []byte, _ time.Duration) (exchange.Answer, time.Duration, error) {
+	if asked, _ := abi.ParseRequest(request); asked.URI != "/hang" {
+		return exchange.Answer{}, time.Millisecond, nil
+	}
+	const timeout = 5 * time.Second
+	time.Sleep(timeout)
+	over := make(chan struct{})
+	time.AfterFunc(time.Minute, func() { close(over) })
+	return exchange.Answer{}, timeout, &runtime.Overdue{Over: over}
+}
+
+func TestAnotherInstanceServesWhileAHungHandlerHasTheOnlyLane(t *testing.T) {
+	img := smallImage(t)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFreezer(t, img, 2)
+		f.node.Runtime, f.node.Spares = hanger{f}, false
+		p := f.serving(serverSource("shop", 1), 2)
+		defer p.Shutdown()
+		ask := func(uri string) error {
+			sent := exchange.Request{Head: abi.AppendRequest(nil, "GET", uri, "test", nil, nil)}
+			_, err := p.Exchange(t.Context(), 0, nil, sent, time.Now().Add(restoreTime/2), false)
+			return err
+		}
+		if err := ask("/hang"); !errors.Is(err, runtime.ErrTimeout) {
+			t.Fatal(err)
+		}
+		for range 80 { // as a planner would
+			time.Sleep(time.Second / 8)
+			p.SetTarget(1)
+		}
+		if err := ask("/"); err != nil {
+			t.Errorf("ten seconds later a buyer gets: %v", err)
+		}
+		time.Sleep(2 * time.Minute)
+		if err := ask("/"); err != nil {
+			t.Errorf("after the handler has been set aside a buyer gets: %v", err)
+		}
+	})
 }

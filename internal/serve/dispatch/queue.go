@@ -189,15 +189,41 @@ func (p *Pool) releaseAfter(in *instance, over <-chan struct{}) {
 	in.overdue++
 	in.StopIfDone()
 	go func() {
-		<-over
+		doneWithout := p.awaitOverdue(in, over)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if poll.Closed(in.process.Retiring()) {
 			p.retire(in, runtime.ErrTimeout.Error())
 		}
+		if doneWithout {
+			p.rules.SetWorkers(&in.Instance, instances.WorkerFree)
+		}
 		in.overdue--
 		p.release(in)
 	}()
+}
+
+// overduePatience is ample for a handler that obeys its context.
+const overduePatience = time.Second
+
+// awaitOverdue has the pool do without a Go instance whose only lane stays taken, and reports whether it did.
+// The sizer knows nothing of an overdue request, and would refuse buyers rather than start another instance.
+func (p *Pool) awaitOverdue(in *instance, over <-chan struct{}) (doneWithout bool) {
+	select {
+	case <-over:
+		return false
+	case <-time.After(overduePatience):
+	}
+	p.mu.Lock()
+	if _, isGo := in.process.(runtime.Pipeliner); isGo && in.Lanes == 1 {
+		doneWithout = true
+		p.rules.SetWorkers(&in.Instance, instances.WorkersTaken)
+		p.rules.Reconcile()
+		p.node.Changed(p.function)
+	}
+	p.mu.Unlock()
+	<-over
+	return doneWithout
 }
 
 // Parked reports whether requests wait here with no instance to count on.
