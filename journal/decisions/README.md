@@ -159,6 +159,7 @@ Read these first, in this order.
 
 - [checker](checker.md): judging the promises without trusting the nodes
 - [secret-files](secret-files.md): which files stop a deploy, and what `.gitignore` is a sign of
+- [hung-handler-alone](hung-handler-alone.md): a hung Go handler is held, so that a program with no locks keeps its instance
 - [starts-during-an-outage](starts-during-an-outage.md): a replica that may lack its data is refused on proof, or replaced when its host is back
 - [simulator](simulator.md): what it models, and how far it is off
 - [simulated-shop](simulated-shop.md): 800 nodes and sixteen functions in ten minutes
