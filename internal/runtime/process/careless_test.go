@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
 // Each server answers an order with its path and its client's port. The other paths answer "ok" and misbehave.
@@ -218,4 +219,16 @@ func TestReceiptDoesNotMakeUpForAShortBody(t *testing.T) {
 		"jetty":  check(inJava(t, strings.Replace(portInJetty, servlet[1:], short[1:], 1), "javax.servlet.http", jettyJars...)),
 		"tomcat": check(inJava(t, strings.Replace(portInTomcat, servlet, short, 1), "jakarta.servlet.http", tomcatJars...)),
 	})
+}
+
+func TestFastifySendsReceipts(t *testing.T) {
+	t.Parallel()
+	fn, artifact := processtest.Example(t, "checkout-node")
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	process.StopConnectionsAging(in)
+	ask(t, in, fn.SampleRequest())
+	if process.AwaitReceipts(in, time.Minute); !process.HasReceipt(in) {
+		t.Error("no connection can be used again")
+	}
 }

@@ -86,3 +86,12 @@ func (k *keepAlive) awaitReceipt(limit time.Duration) {
 func JudgeTimeout(of runtime.Instance) error {
 	return of.(replica).Instance.(*instance).judge(runtime.ErrTimeout, false, time.Now().Add(time.Minute))
 }
+
+// HasReceipt reports whether the next request would find a connection.
+func HasReceipt(of runtime.Instance) bool {
+	conn, found := keptOf(of).take()
+	if found {
+		keptOf(of).put(conn)
+	}
+	return found && !conn.trusted
+}
