@@ -28,7 +28,7 @@ The promise in the header keeps the node from holding connections of servers tha
 | Server | Why the handler cannot reach the socket | The receipt goes |
 |---|---|---|
 | Node.js | It has a view, with listeners and properties of its own. So have the program's `connection` listeners, anew for each request. A use that cannot be taken back, such as `pipe`, gets the socket, and the node no receipt | in the answer's last write |
-| Jetty 9 | Each request has a new `HttpConnection`, built on a proxy of the `EndPoint` | when the last call through that has returned |
+| Jetty 9 | Each request has a new `HttpConnection`, built on a proxy of the `EndPoint` | before the next connection reads, if no call through the proxy is under way |
 | Tomcat | Its objects belong to no connection, and are taken from the handler | after `endRequest`, with no error |
 | The JDK's | Each request has its own objects, whose streams stay closed | when the handler has returned, if its answer has ended |
 
@@ -36,6 +36,10 @@ The promise in the header keeps the node from holding connections of servers tha
 By hand, Express 4 and 5, Fastify, Koa, Next.js 14 and `ws` worked, and only requests that they refused as malformed got no receipt. So it was in Node.js 24, but for Next.js, which was not tried there.
 
 - **A receipt could complete a short body.** With `Content-Length: 5` and two bytes written, the buyer would get three of the id. So the agents count.
+- **A receipt went to another buyer's connection.** At first Jetty's followed the switch to the next `HttpConnection`. If the node had closed by then, that one
+  cancelled the key and closed. JDK 17's selector then frees the descriptor without waiting for a write that does not block, and the next accepted socket gets its number.
+  It failed 2 of about 70 warm-ups, and could have put the id into an answer's body. Half a million plain requests did not show it. The error's own id did, once it was printed.
+  The receipt now goes before the switch (`TestJettySendsItsReceiptBeforeItReadsAgain`). Tomcat does not read meanwhile, and the JDK's server closes in blocking mode.
 - **A view must close.** Programs free things on their socket's `close`. The prototype dropped those listeners.
 - **A renewed Jetty connection made a cache of 16 KB** for fields, which a clone first has to fault in. It now has none.
 
@@ -64,7 +68,7 @@ Connecting stays in the lane. A connection that is opened ahead saves no CPU, an
 | Lost, % | Node.js | Java | CPU in µs, nodes + servers |
 |---|---|---|---|
 | Receipts alone (a7c0f4e6) | 0.49, 0, 0.68 | 13.3, 0, 0.54 | 517 + 864, and 526 + 825 |
-| With the node's side, no cache in Jetty, and that morning's other changes (1afaec95) | 0, 0, 0 | 1.33, 0, 0 | 388 + 788, and 410 + 712 |
+| With the node's side, no cache in Jetty, and other changes to starts and admission (1afaec95) | 0, 0, 0 | 1.33, 0, 0 | 388 + 788, and 410 + 712 |
 
 CPU is the median. The p99 of the second row was 37 to 58 ms in Node.js, and 61 to 176 in Java. Both rows' worst Java run was the first on its machine. There a clone took
 347 and 529 ms to answer, where later runs' took 77 to 177, and the loss began in the ramp. The two rows are from different machines, and the changes between them were not measured
@@ -72,8 +76,6 @@ one by one. A node's threads take 3.9 turns on a core for a request where they t
 
 ## Open
 
-- Once, in one of six warm-ups of the Java checkout on a working copy with other changes, a receipt came where an answer should have begun, and the deploy failed.
-  Half a million further requests to Jetty, also on crowded cores, did not show it, and reading found no cause. It can only fail a request. The error now says if the receipt is the request's own.
 - A 103 is still dropped. To be of use it must cross the hop between nodes before the answer, and a client that does not read it must not hold a lane.
 - Jetty 10 and later, Undertow and Netty send no receipts. Nor does a handler of the JDK's server that answers from another thread after it has returned.
 

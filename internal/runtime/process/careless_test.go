@@ -232,3 +232,27 @@ func TestFastifySendsReceipts(t *testing.T) {
 		t.Error("no connection can be used again")
 	}
 }
+
+// Once Jetty reads again it may close the socket, and the JDK can then give its descriptor to another buyer's during a write.
+func TestJettySendsItsReceiptBeforeItReadsAgain(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inJava(t, `var server = new org.eclipse.jetty.server.Server(8080);
+var holds = new java.util.concurrent.atomic.AtomicBoolean();
+server.getConnectors()[0].addBean(new org.eclipse.jetty.io.Connection.Listener.Adapter() {
+  public void onOpened(org.eclipse.jetty.io.Connection next) { while (holds.get()) java.util.concurrent.locks.LockSupport.park(); }
+});
+server.setHandler(new org.eclipse.jetty.server.handler.AbstractHandler() {
+  public void handle(String path, org.eclipse.jetty.server.Request base, HttpServletRequest request, HttpServletResponse response) {
+    base.setHandled(true);
+    holds.set(path.equals("/hold"));
+  }
+});
+server.start();`, "javax.servlet.http", jettyJars...)
+	s := packaged(t, fn, artifact)
+	in := s.replica(s.whole())
+	process.StopConnectionsAging(in)
+	ask(t, in, request("GET", "/hold", ""))
+	if process.AwaitReceipts(in, 20*time.Second); !process.HasReceipt(in) {
+		t.Error("no receipt came while the next connection was held")
+	}
+}

@@ -7,6 +7,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.channels.ClosedChannelException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * One request's use of an EndPoint of Jetty 9. Jetty's objects for that request, and so its handler, have only a view,
@@ -14,12 +17,13 @@ import java.nio.channels.ClosedChannelException;
  */
 public final class JettyLease implements InvocationHandler {
     private static final String PLAIN = "org.eclipse.jetty.io.SocketChannelEndPoint", PLAIN_BASE = "org.eclipse.jetty.io.ChannelEndPoint";
+    private static final Set<String> ACTS = new HashSet<>(Arrays.asList("fill", "flush", "write", "shutdownOutput", "close", "onClose"));
 
     public final Object endPoint;
 
     // The lease's own lock guards these.
     private Object successor, id;
-    private int calls; // that are under way
+    private int acting; // calls under way that can touch the socket
     private boolean revoked, exposed;
 
     private JettyLease(Object endPoint) {
@@ -42,7 +46,7 @@ public final class JettyLease implements InvocationHandler {
         return handler instanceof JettyLease ? (JettyLease) handler : null;
     }
 
-    /** Has the switch to that connection revoke the view. The receipt follows when no call is under way. */
+    /** Has the switch to that connection revoke the view. */
     public synchronized void endWith(Object connection, Object requestId) {
         successor = connection;
         id = requestId;
@@ -54,37 +58,52 @@ public final class JettyLease implements InvocationHandler {
         if (name.equals("equals")) {
             return view == arguments[0];
         }
-        if (!enter(name)) {
+        if ((name.equals("upgrade") || name.equals("setConnection")) && isSuccessor(arguments[0])) {
+            // The successor has yet to read. Once it does it may close the socket, and the JDK may then
+            // give the descriptor to another connection while a write is under way.
+            Echo.writeReceipt(call(endPoint, "getTransport"), revoke());
+            return forward(method, arguments);
+        }
+        int acts = ACTS.contains(name) ? 1 : 0;
+        if (!enter(acts, name.equals("getTransport"))) {
             return actClosed(method, arguments);
         }
-        Object switchedTo = null;
         try {
-            Object result = method.invoke(endPoint, arguments);
-            switchedTo = name.equals("upgrade") ? arguments[0] : null;
-            return result;
+            return forward(method, arguments);
+        } finally {
+            leave(acts);
+        }
+    }
+
+    private Object forward(Method method, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(endPoint, arguments);
         } catch (InvocationTargetException e) {
             throw e.getCause();
-        } finally {
-            Object due = leave(switchedTo);
-            if (due != null) {
-                Echo.writeReceipt(call(endPoint, "getTransport"), due);
-            }
         }
     }
 
-    private synchronized boolean enter(String name) {
-        if (revoked) {
-            return false;
-        }
-        calls++;
-        exposed |= name.equals("getTransport");
-        return true;
+    private synchronized boolean isSuccessor(Object connection) {
+        return connection != null && connection == successor;
     }
 
-    /** Returns the id if its receipt is now due. */
-    private synchronized Object leave(Object switchedTo) {
-        revoked |= switchedTo != null && switchedTo == successor;
-        return --calls == 0 && revoked && !exposed ? id : null;
+    /** Returns the id if a receipt is due, which it is once at most. */
+    private synchronized Object revoke() {
+        boolean due = !revoked && !exposed && acting == 0;
+        revoked = true;
+        return due ? id : null;
+    }
+
+    private synchronized boolean enter(int acts, boolean exposes) {
+        if (!revoked) {
+            acting += acts;
+            exposed |= exposes;
+        }
+        return !revoked;
+    }
+
+    private synchronized void leave(int acts) {
+        acting -= acts;
     }
 
     private Object actClosed(Method method, Object[] arguments) throws Exception {
