@@ -24,6 +24,10 @@ Read these first, in this order.
 - [standby](standby.md): which images idle memory holds, and how they get there
 - [prediction](prediction.md): heat as a prediction from measured speeds, and each rule taken out in turn; before it, [a weighted score](heat.md)
 - [routing](routing.md): where a request goes when its own node is full
+- [one-deadline](one-deadline.md): how long a request or a call may wait under overload, and priority at a shared callee
+- [link-lag](link-lag.md): sending less over a slow link, and dropping what has expired on the way
+- [waking-a-chain](waking-a-chain.md): starting a quiet chain all at once, and why that is not enough
+- [cheap-calls](cheap-calls.md): a call in memory, which was removed, and what an instance with a queue gets done
 - [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by clone-contract-go: loops are no longer judged, and no timer fires early
 - [old-generation](old-generation.md): every Go instance collects garbage, and a clone leaves the snapshot's heap alone
 - [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded** by old-generation
