@@ -16,4 +16,4 @@ ends the node.
 
 **Fix.** Only an upload that has begun is cut. One that is withheld has been shown its end already.
 
-**Test.** `TestClientMayLeaveWhileItsBodyIsWithheld`.
+**Test.** `TestClientMayLeaveWhileItsBodyIsScreened`, since [no body is withheld any more](bug-k47-a-request-hidden-in-a-body.md).

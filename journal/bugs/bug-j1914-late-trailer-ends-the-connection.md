@@ -18,4 +18,4 @@ so a trailer that arrived between net/http's decision and its write still ended 
 **Fix.** net/http no longer sees a trailer. The rewriter keeps it for the handler, and passes on an empty DATA frame that ends the stream. For a stream that
 has been reset, that costs one more reset at most. The rewriter knows up to 500 uploads of a connection, twice what a client may open, and resets any more.
 
-**Tests.** `TestTrailerThatCrossesAResetLeavesItsConnectionOpen`, and for the race `TestTrailerThatComesBeforeItsResetIsWrittenLeavesItsConnectionOpen`.
+**Test.** `TestTrailerThatCrossesAResetLeavesItsConnectionOpen`. The race and its test [went with the rewriter](../decisions/one-http2.md).
