@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -43,12 +42,18 @@ func ageImages(root *os.Root, folder string, timed []string, age time.Duration) 
 		return err
 	}
 	// There is an image for each thread, and the root would look up both folders for each.
-	from, fromErr := root.Open(Images)
+	from, err := root.Open(Images)
+	if err != nil {
+		return err
+	}
 	defer from.Close()
-	to, toErr := root.Open(folder)
+	to, err := root.Open(folder)
+	if err != nil {
+		return err
+	}
 	defer to.Close()
 	all, err := from.Readdirnames(0)
-	if err := cmp.Or(fromErr, toErr, err); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, name := range all {
