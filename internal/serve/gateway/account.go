@@ -218,12 +218,6 @@ func (a *account) awaitNothing() {
 	}
 }
 
-func (a *account) noteProgress() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.since = time.Now()
-}
-
 // beginBody says that the client's step is a request's body.
 func (a *account) beginBody() {
 	a.mu.Lock()
