@@ -38,7 +38,7 @@ By hand, Express 4 and 5, Fastify, Koa, Next.js 14 and `ws` worked, and only req
 - **A receipt could complete a short body.** With `Content-Length: 5` and two bytes written, the buyer would get three of the id. So the agents count.
 - **A receipt went to another buyer's connection.** At first Jetty's followed the switch to the next `HttpConnection`. If the node had closed by then, that one
   cancelled the key and closed. JDK 17's selector then frees the descriptor without waiting for a write that does not block, and the next accepted socket gets its number.
-  It failed 2 of about 70 warm-ups, and could have put the id into an answer's body. Half a million plain requests did not show it. The error's own id did, once it was printed.
+  It failed 2 of about 70 warm-ups, and could have put the id into an answer's body. Half a million plain requests did not show it; short warm-ups did. After the fix, none of 137 failed.
   The receipt now goes before the switch (`TestJettySendsItsReceiptBeforeItReadsAgain`). Tomcat does not read meanwhile, and the JDK's server closes in blocking mode.
 - **A view must close.** Programs free things on their socket's `close`. The prototype dropped those listeners.
 - **A renewed Jetty connection made a cache of 16 KB** for fields, which a clone first has to fault in. It now has none.
@@ -69,9 +69,11 @@ Connecting stays in the lane. A connection that is opened ahead saves no CPU, an
 |---|---|---|---|
 | Receipts alone (a7c0f4e6) | 0.49, 0, 0.68 | 13.3, 0, 0.54 | 517 + 864, and 526 + 825 |
 | With the node's side, no cache in Jetty, and other changes to starts and admission (1afaec95) | 0, 0, 0 | 1.33, 0, 0 | 388 + 788, and 410 + 712 |
+| With Jetty's receipt before the switch (9857ae81) | | 11.9, 0.16 | 384 + 634 in the second |
 
-CPU is the median. The p99 of the second row was 37 to 58 ms in Node.js, and 61 to 176 in Java. Both rows' worst Java run was the first on its machine. There a clone took
-347 and 529 ms to answer, where later runs' took 77 to 177, and the loss began in the ramp. The two rows are from different machines, and the changes between them were not measured
+CPU is the median. The p99 of the second row was 37 to 58 ms in Node.js, and 61 to 176 in Java. Each row's worst Java run was the first on its machine, and the host withheld 61 s
+of CPU from the last. In those a clone took 347 to 757 ms to answer, where later runs' took 77 to 177, and the kernel's part of a server's time was half as much again.
+**So Java misses the worst case of 1% on a fresh machine.** We guess that the host must first supply the memory that clones touch. The rows are from different machines, and the changes between them were not measured
 one by one. A node's threads take 3.9 turns on a core for a request where they took 6, and Jetty makes 7 page faults where it made 11.
 
 ## Open

@@ -12,12 +12,10 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/exchange"
-	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
 
 func nodeReplica(t *testing.T, source string, h2c bool) runtime.Instance {
 	fn, artifact := inNode(t, source)
-	delete(fn.Env, reseed.EchoSwitch)
 	fn.Concurrency, fn.Timeout = 1, time.Minute
 	if h2c {
 		fn.Protocol = manifest.ProtocolH2C
