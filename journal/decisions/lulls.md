@@ -25,7 +25,7 @@ That is the price: idle instances count in the cost ratio, though they take only
 
 [Real runs of `waves-12`](start-cost.md#go-functions) lost 2.0 and 4.9% with this alone, for 6.0 and 11.7. Their cost ratio rose from about 4 to 6.
 
-Replicas that start in 2 s, with `idle: 5m` and four waves of about 620 requests, 25 s apart, lost 164, 140, 134 and 111. Now they lose 126, 0, 0 and 0.
+Replicas that start in 2 s, with `idle: 5m` and four waves of about 620 requests, 25 s apart, lost 164, 140, 134 and 111. Now they lose 126, 0, 0 and 0, and in a second run 115, 0, 0 and 0.
 
 A wave that moves to another site finds the rights in use. With a quota of 28 for 20 busy instances, that site reached 20 instances after 3 s in place of 2.
 Its buyers were served by the first site's meanwhile, with the same p99 and none lost.

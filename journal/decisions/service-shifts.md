@@ -10,7 +10,7 @@ Replicas that start in 2 s, with two lanes, on two nodes. 100 requests a second 
 |---|---|---|---|
 | c03f4e22, two runs | 681, 688 | 11 s | 1, 1, 1, 2, 4, 5, 6 |
 | c03f4e22, with nobody before the sale | 216 | | 10 within 4 s |
-| **The mean begins again** | 183 | 3.6 s | 1, 9, 9, 10, 10, 10, 10 |
+| **The mean begins again,** two runs | 183, 173 | 3.6 s | 1, 9, 9, 10, 10, 10, 10 |
 
 **Decision.** A node also takes the plain mean of each spell of at least 100 ms and three requests. After three in a row at over twice the long mean, that
 begins again from the lowest of them. A spell's mean is what its instances got done, so it holds for any mix of quick and slow requests.

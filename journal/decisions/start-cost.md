@@ -18,7 +18,10 @@ for each. Two runs. The warden's code did not change, so its column shows the no
 | **Java** before | 42, 45 | 39, 43 | 16, 17 | 63, 69 | 168, 183 |
 | fewer calls to look at threads | 43, 41 | 44, 42 | 17, 16 | 69, 68 | 189, 180 |
 | and holes bridged, and compiled code shared | 39, 36 | 44, 41 | 16, 16 | 75, 68 | 186, 172 |
+| **Java** before, in a later pair of runs | 52, 48 | 52, 47 | 19, 18 | 80, 70 | 215, 192 |
+| with all that, and its class archive shared | 41, 41 | 37, 38 | 16, 16 | 77, 78 | **179, 182** |
 
+That is 0.8 times in Node.js, and about 0.9 in Java, where the noise is nearly as large. "Before" is the commit before these changes, and not c03f4e22.
 The first change also holds for older snapshots. The others are made as a snapshot is taken, in a form that earlier releases read.
 
 - **Holes.** V8 leaves 256 KB unmapped wherever it has freed a page, so the heap was 140 mappings. The kernel maps a huge page in one fault only if it lies wholly in one mapping,
@@ -32,7 +35,7 @@ What stands in the way, in the same units:
 | | Node.js | Java | It would take |
 |---|---|---|---|
 | Filling and emptying page tables for 700 to 800 MB | 14 | 17 | Huge entries, which the first write to each undoes |
-| CRIU | 17 | 30 | A restorer of our own. Its bare start is 4.5, and it steps each of Java's 57 threads through its last calls |
+| CRIU | 17 | 37 | A restorer of our own. Its bare start is 4.5, and it steps each of Java's 57 threads through its last calls |
 | The warden, with its namespaces and cgroups | 22 | 22 | A small program of its own. Its work is 3, and the rest is mostly Go's start in a 100 MB program |
 | The server's overdue timers and first request | 7 | about 50 | Having the parent do them. The JVM frees its compilers' memory every 5 s and sweeps its code, and Jetty's timeouts load classes |
 
@@ -54,7 +57,7 @@ for two. A server's spare cells wait likewise, which was not measured by itself.
 | and the worker starts early | 1.2, 1.7 | 197 to 210 | 101 to 126 | 65 to 75 | 6.2 to 6.3 |
 | **and four blanks, replaced after the wave** | 0.01, 0, 0.01 | 77 to 128 | 32 to 36 | 76 to 86 | 5.6 to 6.1 |
 
-The last two rows also have other changes of that day, to admission among them.
+The last two rows also have other changes of that day, to admission among them. With all of them, seeds 44 and 45 lost nothing, and 10.3 and 7.2% while a test suite ran on the same five cores.
 
 `hard/step-16` was cut down to the five cores: three nodes, a quota of 15, and 62 to 1,406 requests a second, in 100 ms and not 300. With `--concurrency default` and two seeds it lost
 nothing. Its p99 was 25 to 32 ms in Go, 70 to 86 in Node.js, and 16 to 19 in Java. It was not run at full size, nor on c03f4e22.
