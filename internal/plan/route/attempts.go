@@ -82,8 +82,8 @@ func (r *Router) Place(now time.Duration, a *Attempts, here Prospect, budget tim
 		a.sentAt = now
 	case choice.Verdict == Refuse && a.rerouted && a.Origin == Client:
 		choice.Verdict = Queue
-	case choice.Verdict == Refuse && here.Admitted && r.pressure(now, here) != passing:
-		r.refusedAt = now
+	case choice.Verdict == Refuse && here.Admitted && r.pressure(now, a.Rank, here) != passing:
+		r.refusedAt[a.Rank] = now
 	}
 	return choice
 }

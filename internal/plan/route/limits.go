@@ -3,6 +3,7 @@ package route
 import (
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/chain"
 	"github.com/forktree/forktree/internal/plan/pool"
 )
 
@@ -24,13 +25,14 @@ const (
 	excessive
 )
 
-func (r *Router) pressure(now time.Duration, here Prospect) pressure {
+func (r *Router) pressure(now time.Duration, rank chain.Rank, here Prospect) pressure {
+	refusedAt, refused := r.refusedAt[rank]
 	switch {
 	case here.FullFor == 0 || r.table.Expecting || r.table.NextInstance > 0:
 		return passing
-	case here.AtLimit && here.FullFor > here.Deadline && r.refusedAt > now-here.FullFor:
+	case here.AtLimit && here.FullFor > here.Deadline && refusedAt > now-here.FullFor:
 		return excessive
-	case here.FullFor > here.Deadline, r.refusedAt > 0 && now < r.refusedAt+here.Deadline: // refusals can keep a lane free
+	case here.FullFor > here.Deadline, refused && now < refusedAt+here.Deadline: // refusals can keep a lane free
 		return lasting
 	}
 	return passing

@@ -55,18 +55,25 @@ func TestQueuesAreCutShortOnlyByLoadThatLasts(t *testing.T) {
 
 func TestAnOverflowingNodeSendsOnlyWhereLanesMayFallIdle(t *testing.T) {
 	for _, c := range []struct {
-		atLimit bool
-		quoted  time.Duration
-		want    Verdict
-	}{{true, 5 * ms, Forward}, {true, 40 * ms, Refuse}, {false, 40 * ms, Forward}} {
+		atLimit     bool
+		quoted, lag time.Duration
+		want        Verdict
+	}{{true, 5 * ms, 0, Forward}, {true, 40 * ms, 0, Refuse}, {true, 0, 40 * ms, Forward}, {false, 40 * ms, 0, Forward}} {
 		const now = time.Minute
 		r := onePeer()
 		r.sent(peer)
 		r.replied(now, peer, c.quoted)
-		r.refusedAt = now
+		r.travelled(now, peer, c.lag, c.lag, testBudget)
+		r.refusedAt[peer.rank] = now
 		here := Prospect{Wait: time.Second, Service: testService, Deadline: testBudget, FullFor: time.Second, AtLimit: c.atLimit}
 		if got := r.choose(now, Question{Budget: testBudget, Prospect: here}).Verdict; got != c.want {
 			t.Errorf("%+v: the verdict is %v", c, got)
+		}
+		urgent := queue{"peer", chain.Terms{Priority: 10, Depth: 1}.RankAt(0)}
+		r.sent(urgent)
+		r.replied(now, urgent, c.quoted)
+		if got := r.choose(now, Question{Rank: urgent.rank, Budget: testBudget, Prospect: here}).Verdict; got != Forward {
+			t.Errorf("%+v: for a higher priority, of which none was refused, the verdict is %v", c, got)
 		}
 	}
 }

@@ -18,6 +18,7 @@ type queue struct {
 // A quote is what is known of a queue.
 type quote struct {
 	wait      time.Duration
+	lag       time.Duration // the part of wait that is in the link, and keeps no lane busy
 	at        time.Duration
 	sentSince int
 	owedSince time.Duration   // when due last ceased to be empty
@@ -74,7 +75,8 @@ func (r *Router) replied(now time.Duration, from queue, wait time.Duration) {
 // travelled follows replied, with the time that the request was away and the lag of the link.
 func (r *Router) travelled(now time.Duration, from queue, took, lag, deadline time.Duration) {
 	q := r.quotes[from]
-	q.wait = min(q.wait+lag, maxQuote)
+	q.lag = min(lag, maxQuote-q.wait)
+	q.wait += q.lag
 	q.link.replied(now, took, lag, deadline, len(q.due))
 }
 

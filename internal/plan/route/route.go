@@ -70,15 +70,16 @@ type Question struct {
 
 // A Router routes one function's requests on one node.
 type Router struct {
-	self      string
-	rank      int // of this node in its site; spreads the site over others' entrances
-	random    *rand.Rand
-	usable    func(node string) bool
-	table     *Table
-	quotes    map[queue]*quote
-	ranks     []chain.Rank // that have quotes
-	toll      toll
-	refusedAt time.Duration // a request, under lasting pressure; 0 is never
+	self   string
+	rank   int // of this node in its site; spreads the site over others' entrances
+	random *rand.Rand
+	usable func(node string) bool
+	table  *Table
+	quotes map[queue]*quote
+	ranks  []chain.Rank // that have quotes
+	toll   toll
+	// refusedAt is when a request of each rank was last refused under lasting pressure. A lower rank's excess is not a higher one's.
+	refusedAt map[chain.Rank]time.Duration
 	// When the last request was chosen for, and when it should be answered.
 	chosenAt, due time.Duration
 
@@ -92,7 +93,7 @@ type Router struct {
 // connected and answering.
 func New(self string, rank int, random *rand.Rand, usable func(node string) bool) *Router {
 	return &Router{self: self, rank: rank, random: random, usable: usable,
-		table: &Table{Expecting: true}, quotes: map[queue]*quote{}}
+		table: &Table{Expecting: true}, quotes: map[queue]*quote{}, refusedAt: map[chain.Rank]time.Duration{}}
 }
 
 // maxPatience caps how long a request waits here rather than look elsewhere.
@@ -116,7 +117,7 @@ type ballot struct {
 
 // choose routes a request. After Forward, call sent and later replied.
 func (r *Router) choose(now time.Duration, q Question) Choice {
-	b := ballot{Router: r, Question: q, now: now, limits: q.limits(r.pressure(now, q.Prospect)), cost: 1 << 62, alone: true}
+	b := ballot{Router: r, Question: q, now: now, limits: q.limits(r.pressure(now, q.Rank, q.Prospect)), cost: 1 << 62, alone: true}
 	if q.Wait <= q.patience() {
 		return Choice{Verdict: Queue, StartBy: b.limits.startBy}
 	}
@@ -186,7 +187,7 @@ func (b *ballot) consider(c Choice, handicap time.Duration) {
 	if c.Node == "" {
 		return
 	}
-	var wait time.Duration
+	var wait, lag time.Duration
 	known := b.quotes[queue{c.Node, b.Rank}]
 	b.alone = b.alone && known != nil && known.vacant
 	if known != nil {
@@ -201,12 +202,12 @@ func (b *ballot) consider(c Choice, handicap time.Duration) {
 			b.untried = true
 			return
 		}
-		wait = known.estimate(b.now, b.Service)
+		wait, lag = known.estimate(b.now, b.Service), known.lag
 		if known.unproven && !c.Remote {
 			handicap += min(pool.FirstAnswersWait(len(known.due), b.now-known.owedSince), maxQuote)
 		}
 	}
-	if wait <= b.limits.there && wait+c.RoundTrip <= b.limits.total && wait+handicap < b.cost {
+	if wait-lag <= b.limits.there && wait+c.RoundTrip <= b.limits.total && wait+handicap < b.cost {
 		b.best, b.cost, b.due = c, wait+handicap, b.now+wait+c.RoundTrip+b.Service
 	}
 }
