@@ -82,6 +82,7 @@ Read these first, in this order.
 ## Real checkouts
 
 - [kept-connections](kept-connections.md): using a server's connection again, only where its answer proves whose it is
+- [receipts](receipts.md): using it again by default, once the handler can no longer reach the socket
 - [keeping-compiled-code](keeping-compiled-code.md): a warm-up that rehearses what a clone will meet
 - [short-warm-ups](short-warm-ups.md): hurrying the parent's compiler, so that a deploy takes seconds
 - [default-concurrency](default-concurrency.md): counting the requests that a server overlaps, and why not a constant
@@ -161,6 +162,7 @@ Read these first, in this order.
 
 ## How we know
 
+- [test-suite](test-suite.md): a process and cores for each test, and compiled code that outlives a restart
 - [checker](checker.md): judging the promises without trusting the nodes
 - [secret-files](secret-files.md): which files stop a deploy, and what `.gitignore` is a sign of
 - [hung-handler-alone](hung-handler-alone.md): a hung Go handler is held, so that a program with no locks keeps its instance
