@@ -80,8 +80,9 @@ const (
 type handshakePacer struct {
 	bell  *os.File // an eventfd
 	raw   syscall.RawConn
-	turns int // handshakes that may begin before the next wait
-	taken int // since the last
+	queue chan struct{} // has one place, whose holder may use the rest
+	turns int           // handshakes that may begin before the next wait
+	taken int           // since the last
 }
 
 func newHandshakePacer() (*handshakePacer, error) {
@@ -89,13 +90,15 @@ func newHandshakePacer() (*handshakePacer, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	p := &handshakePacer{bell: os.NewFile(uintptr(fd), "eventfd")}
+	p := &handshakePacer{bell: os.NewFile(uintptr(fd), "eventfd"), queue: make(chan struct{}, 1)}
 	p.raw, _ = p.bell.SyscallConn() // fails only for a nil file
 	return p, nil
 }
 
-// giveWay follows the start of a handshake.
+// giveWay comes before a handshake, and after a connection is accepted. So no more are accepted while hellos wait.
 func (p *handshakePacer) giveWay() {
+	p.queue <- struct{}{}
+	defer func() { <-p.queue }()
 	if p.taken++; p.taken < p.turns {
 		return
 	}

@@ -109,7 +109,7 @@ func (s *Server) streamOf(raw stream, a *account) stream {
 		return raw
 	}
 	wire := &rationedStream{stream: raw, left: maxHandshakeBytes, payer: a, shaking: true}
-	return &secureStream{Conn: tls.Server(wire, s.tls), wire: wire, crew: s.crew}
+	return &secureStream{Conn: tls.Server(wire, s.tls), wire: wire, crew: s.crew, pacer: s.handshakes}
 }
 
 const (
@@ -158,6 +158,7 @@ type secureStream struct {
 	wire     *rationedStream
 	crew     *crew
 	ahead    [1]byte
+	pacer    *handshakePacer
 	hasAhead bool
 }
 
@@ -177,6 +178,7 @@ func (s *secureStream) shakeHands() error {
 	if err := s.wire.Await(); err != nil {
 		return err
 	}
+	s.pacer.giveWay()
 	done, err := make(chan struct{}), io.ErrUnexpectedEOF
 	s.crew.start(func() {
 		defer close(done)
