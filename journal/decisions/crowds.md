@@ -27,9 +27,17 @@ When connections must go:
 ## Processor
 
 Go looks at sockets only when it has nothing to run, or every 10 ms. So a thousand handshakes that are ready keep buyers who are
-already in waiting, and a semaphore would not help, since it hands the processor from one handshake to the next. Instead the goroutine that accepts
-waits in the poller after each connection, on an eventfd that it has rung itself. If others then take long, it may begin as many handshakes as
-would take as long, up to 20. So neither side starves.
+already in waiting, and a semaphore would not help, since it hands the processor from one handshake to the next. Instead a handshake
+first waits in the poller, on an eventfd that it has rung itself. If others then take long, as many may follow as would take as long, up to 20.
+So neither side starves. The goroutine that accepts stands in the same queue, which leaves the rest of a storm in the kernel's.
+
+A node on one core had a buyer with 200 requests a second, when h2load opened 4,000 connections at once. The storm took 1.6 to 3.3 s in every row. The machine was busy.
+
+| Who waits for a turn | The buyer's slowest 1%, in ms | Refused, of 799 |
+|---|---|---|
+| Nobody | 1,558, 1,148, 2,769 | 274, 210, 294 |
+| Only the goroutine that accepts | 479, 623, 860, 826, 1,215, 819 | 10, 1, 135, 65, 84, 105 |
+| **That, and each hello** | 29, 64, 60 | 0, 0, 0 |
 
 The node's CPU over nginx's in the same run, for the 6,000 buyers. nginx answers by itself, and has no post-quantum key exchange. The machine was shared.
 
@@ -40,8 +48,9 @@ The node's CPU over nginx's in the same run, for the 6,000 buyers. nginx answers
 | [Our own HTTP/2](one-http2.md) | 1.63 | 6,000 |
 | Accepting by raw calls, and watching for hang-ups only in HTTP/1 | 1.55 | 6,000 |
 | **Closing in batches** | 1.45, 1.27, 1.39 | 6,000 |
+| A turn for each hello | 1.47 | 6,000 |
 
-The last two are about one thing. Any ordinary system call wakes Go's monitor thread, which then looks in every 70 µs for as long as a
+Raw accepts and batched closes are about one thing. Any ordinary system call wakes Go's monitor thread, which then looks in every 70 µs for as long as a
 goroutine runs. It had 9.8% of the profile, then 6.5%, then 2.8%. Whole runs are too noisy to show the last step alone: 573, 625 and 569 ticks before it, and 501, 506 and 605 after.
 
 What is left: handshakes 26%, the scheduler's sleeps and wake-ups 13%, requests with their function's call 16%, reading frames 9%, writing answers 7%, accepting 5%,
@@ -59,6 +68,7 @@ saturated nginx spends 7.5. Those were refused for their share, and so were held
 
 ## Wrong guesses
 
+- That a hello comes with its connection, so that it is enough to accept in turns. A client that is busy connects thousands of times first.
 - That a connection which is told to close costs nothing more. It lingered as a stalled request for 500 ms, and competed with slow buyers. It now lingers as an idle one.
 - That the test of stalled clients would not notice the allowance. After 15,000 clients had left their long headers, the next attack made the node grow by 257 to 266 MB,
   against 189 and 198 before. Their buffers went to a pool, and nothing counted them as garbage. With that put right it is 158 to 166.
