@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -30,6 +32,29 @@ func (c *cluster) withMemory(name string, peers int) (_ client, file string) {
 	must(c.t, err)
 	eventually(c.t, "the file of peers", func() bool { return len(recall(file).Peers) == peers })
 	return node, file
+}
+
+// When a fleet starts together, its nodes hang up on each other until they have caught up.
+func TestNodeAsksOnlyAFewOfManyPeersThatDoNotAnswer(t *testing.T) {
+	t.Parallel()
+	a := newCluster(t, 1, 0).start().join("a")
+	var asked atomic.Int32
+	var addrs []string
+	for range 5 * peersSampled {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer listener.Close()
+		addrs = append(addrs, listener.Addr().String())
+		go func() {
+			if conn, err := listener.Accept(); err == nil {
+				asked.Add(1)
+				conn.Close()
+			}
+		}()
+	}
+	if _, err := a.pollPeers(patient(t), addrs); err == nil || asked.Load() == 0 || asked.Load() > peersSampled {
+		t.Errorf("%d of %d were asked, and the poll gave %v", asked.Load(), len(addrs), err)
+	}
 }
 
 func TestNodeCatchesUpFromPeersButGetsNoRightWithoutEtcd(t *testing.T) {

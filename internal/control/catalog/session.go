@@ -42,6 +42,9 @@ const (
 	// needed for that.
 	acceptanceWait = 5 * time.Second
 
+	// startersRest is how many times as long as its tries take a starting node rests between them.
+	startersRest = 8
+
 	retryPause = 20 * time.Millisecond
 )
 
@@ -168,6 +171,10 @@ func (c *Catalog) stayConnected() {
 		}
 		// A lone voter counts on hearing from running nodes soon after it starts.
 		longest := time.Duration(min(failures, 5*servers)) * 40 * time.Millisecond
+		// But a fleet that starts together must not keep the voters too busy to elect a leader, so slow refusals are asked for less often.
+		if c.voter == nil && !poll.Closed(c.cache.loaded) {
+			longest = max(longest, min(maxPatience, startersRest*time.Duration(servers)*time.Since(began)))
+		}
 		poll.Sleep(c.lifetime, longest/2+rand.N(longest/2))
 	}
 }

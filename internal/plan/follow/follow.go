@@ -119,7 +119,7 @@ func (f *Follower) Advance(now time.Duration) (preferred, successors []string) {
 	case f.current == f.self() || now < f.roundAt:
 	case f.roundAt == 0 || now > f.roundAt+f.stretched(now, f.slack)/2: // if this node was held up, the silence is not the leader's
 		f.noteFutileSearch(now)
-		f.expect(now, f.crowd.firstWait(now))
+		f.expect(now, 0)
 	default:
 		preferred, successors = f.nextRound(now)
 	}
@@ -153,7 +153,7 @@ func (f *Follower) nextRound(now time.Duration) (leader, successors []string) {
 }
 
 func (f *Follower) expect(now, next time.Duration) {
-	f.roundAt, f.search = now+next+f.stretched(now, f.slack)/rounds, search{}
+	f.roundAt, f.search = now+max(next, f.crowd.firstWait(now))+f.stretched(now, f.slack)/rounds, search{}
 }
 
 // Heard takes a candidate's message, which promises another within next. It
