@@ -16,7 +16,7 @@ import (
 var siteRest = flag.Duration("site.rest", 25*time.Second, "how long a large site rests before its sockets are counted again")
 
 // BenchmarkLargeSite starts one site of -idle.nodes together. It reports how long that takes, the sockets that stay open,
-// and what each role costs while every node has a few requests a second, and so reports at the busy period.
+// and what each role costs while every node has three requests a second, which leaves it no quiet spell.
 func BenchmarkLargeSite(b *testing.B) {
 	config := local.Config{Binary: *idleBinary, Sites: []int{*idleNodes}, Args: []string{"--reserve-mb=0", "--waiting=0"}}
 	if config.Binary == "" {
@@ -40,7 +40,7 @@ func BenchmarkLargeSite(b *testing.B) {
 	clustertest.Deploy(b, cluster, fn, module)
 	buyers := newBuyers(cluster)
 	steady := func() {
-		buyers.offer(6*time.Second, func(time.Duration) float64 { return 2 * float64(len(cluster.Nodes)) })
+		buyers.offer(6*time.Second, func(time.Duration) float64 { return 3 * float64(len(cluster.Nodes)) })
 	}
 	steady()
 	steady()
