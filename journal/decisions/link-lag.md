@@ -16,13 +16,13 @@ function with large bodies would always be refused.
 | Option | Lost, % | p99, ms |
 |---|---|---|
 | Before, real | 22.9 | about 10,000 |
-| **As built, real** | **12.2** | **184** |
+| **As built, real**, three runs | **12.2, 12.4, 12.6** | **158 to 184** |
 | Simulated, narrowing at a third of the deadline | 11.7 to 12.3 | 220 to 230 |
 | At a quarter | 11.4 to 12.2 | 199 to 217 |
 | At a sixth | 11.3 to 12.0 | 159 to 176 |
 | At a quarter, with the lag left out of the quote | 11.8 to 13.5 | 192 to 248 |
 
-The real run narrowed at a fifth. A lower threshold does better here, but a starved reader shows as lag too, and should not close windows early.
+The real runs narrowed at a fifth. A lower threshold does better here, but a starved reader shows as lag too, and should not close windows early.
 
 A trial narrowed the window on any reply that came 60 ms later than foretold, and lost 11.3%. It needs no change to the mesh. But it cannot tell a slow link from
 a slow request, and a node with no instance does not know how long requests take. So it was not taken.

@@ -32,7 +32,8 @@ down: all times multiplied, and the rate divided, by two or three. Those runs st
 | `shared-callee-8`, orders | 3.6 to 16 | 0 | 19.4 | 0 |
 | Its crawl's answers, of about 4,150 left | 4,200 to 4,600 | 4,020 | 4,758 | 3,920 |
 
-These are of 743cfc33 or just before. By 9302fb2f, with other changes too, `shop-many-lanes-16` lost 3.6 to 5.1 in the simulator.
+These are of 743cfc33 or near it. With the corrections below, and other changes too, real runs lost 4.1% of `shop-many-lanes-16` at a third, 49.5% of
+`retry-storm-12`, and no order. The shop has not run at its full rate on ten cores.
 
 ## Options
 
@@ -58,3 +59,8 @@ it, and the hops took the missing CPU. A step to 92% of six cores lost 38 and 14
 | The same, short only at the limit of rights, **chosen** | | 0.8 to 1.3 | 0.8 to 1.3 | | |
 | 3,000 a second, quota full too | 13 to 15 | 18 to 19 | 12 to 14 | 16 to 17 | 14 to 16 |
 | `shop-many-lanes-16`, six seeds | 14 to 22 | 3.5 to 4.8 | 4.2 to 5.9 | 3.5 to 4.9 | 3.6 to 5.1 |
+
+With both corrections, the real step lost 9.2 and 7.7%, against 13.8 and 9.0% with the rules off, in turn on a still busier machine.
+
+The limit on peers at first also held for a priority that had not overflowed, and counted a link's lag as a queue. Real runs then lost 0.37% of the orders, and 14.1% on
+the slow link. After 84df2f48 they lost none, and 12.4 to 12.6%.
