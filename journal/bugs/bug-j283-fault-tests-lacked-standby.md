@@ -17,6 +17,6 @@ The load average was about 30, where it had been 150 to 270. None of them was ch
 
 **Second reading.** The tests that need an image to travel were read, and three were run with changes. Two had become vacuous and one could fail by chance: [J371](bug-j371-standby-did-the-fault-tests-work.md). Eight run without standby again.
 
-**Both ways.** A later review could not confirm that the other tests still meet a copy under way. `TestWithImagesOnDemand` now runs 23 of them a second time, without standby, as 1cf09d3 ran them.
+**Both ways.** A later review could not confirm that the other tests still meet a copy under way. `TestWithImagesOnDemand` (now the tests named `TestOnDemand…`) now runs 23 of them a second time, without standby, as 1cf09d3 ran them.
 A second reader compared that list with 1cf09d3's tests and added six, which passed once: frozen instances, evicted images, a node that can serve nobody, and three of a lowered quota. The rest strike no node, have the standby that they had then, or strike only once every node has instances.
 `TestCrashAtEveryStepOfPublishing` keeps moves and repairs from its victim, so `TestCrashAtEveryStepOfMovingACopyToASecondSite` now crashes one at each step of a move.

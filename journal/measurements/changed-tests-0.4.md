@@ -1,13 +1,13 @@
 # Tests that changed for 0.4
 
 A model that had written none of the changes read every change to an existing test, to the checker and to the checkout examples, from
-cba8b605 to ab498b96. It ran none of them. It found no limit, seed or workload of a fault test eased.
+cba8b605 to 2f6ffca4. It ran none of them. It found no limit, seed or workload of a fault test eased.
 
 ## Weaker, and not explained by the product
 
 | Test | What it no longer catches |
 |---|---|
-| Those of `echo_test.go`, in runtime/process | They ran Node.js, Jetty and Tomcat with `FORKTREE_KEEP_ALIVE: on`, and now run the default. That setting is still offered, and only a mock server tries it. |
+| Those of `echo_test.go`, in runtime/process | They ran Node.js, Jetty and Tomcat with `FORKTREE_KEEP_ALIVE: on`, and now run the default. Since this reading, the tests of late writes and of answers by hand run both ways (990d06d2). The others, and so Tomcat, run only the default. |
 | `TestSuspectThatOthersReachHidesNoDeadNode` | It checks that the suspects do not explain the missing rights, but not that all holders are then probed. |
 
 ## They ask for something else, since the product changed
