@@ -65,6 +65,8 @@ Such keys are never really forgotten. That is why only TLS 1.3 shares them: its 
 
 A refusal on a kept connection takes one write, three reads and 5 allocations. But under wrk, with 5,000 clients in turn, a node spent 52 to 71 µs on each, where
 saturated nginx spends 7.5. Those were refused for their share, and so were held back or paused first, which costs wake-ups and keeps the node from working in batches.
+With a new client for each request, on 500 connections, each was refused only after it had waited for its deadline, at 85 and 84 µs against 9.4 and 8.2. So the
+target of 1.5 times nginx is missed. The cost is in admission's waits, and no load that was tried got its refusals at once.
 
 ## Wrong guesses
 
