@@ -47,7 +47,7 @@ type Start struct {
 	Node string    `json:"node"`
 	// Reads is what it got from each host and database. A start that nobody attends must do as well.
 	Reads map[string]HostReads `json:"reads,omitempty"`
-	// Sample is a digest of its answer to the sample, or 0.
+	// Sample stands for the status and length of its answer to the sample, or is 0.
 	Sample uint32 `json:"sample,omitempty"`
 	// These are what a replica takes until it is ready.
 	Took  time.Duration `json:"took"`

@@ -54,7 +54,7 @@ func startJudged(ctx context.Context, r Runtime, spec CloneSpec) (Instance, erro
 	return replica, nil
 }
 
-// compareSample fails if a replica that no host has answered gives a steady answer which is not the deploy's.
+// compareSample fails if a replica that no host has answered gives a steady answer of another status or length than the deploy's.
 // An answer from any host could explain the difference, since data changes.
 func compareSample(ctx context.Context, replica Instance, spec CloneSpec, record *reads.Record) error {
 	fn := spec.Function
@@ -68,9 +68,10 @@ func compareSample(ctx context.Context, replica Instance, spec CloneSpec, record
 			return fmt.Errorf("the sample request failed: %w", err)
 		}
 		response, _ := abi.ParseResponse(encoded) // the runtime has checked it
-		if digests[i] = reads.Digest(response); digests[i] == fn.Start.Sample {
+		if reads.Shape(response) == fn.Start.Sample {
 			return nil
 		}
+		digests[i] = reads.Digest(response)
 	}
 	if digests[0] != digests[1] || record.AnyAnswered() || spec.History.SampleVaries(fn, digests[0]) {
 		return nil

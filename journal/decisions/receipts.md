@@ -87,3 +87,16 @@ one by one. A node's threads take 3.9 turns on a core for a request where they t
   the settings changed each second, in turn: short turns, six times the weight, four processors, and yielding to the lane's next request. Each gave 21,700 to 22,000 in Node.js
   and 21,400 to 21,800 in Java, as did none. The plateau has room, and what is lost is lost in the ramp.
 - **That one wake-up less would show.** A server that accepts while the node still writes loses no time by it.
+
+## A leak that no socket showed
+
+A tester's login middleware called `AsyncLocalStorage.enterWith`, and the next buyer on that connection, who was anonymous, had the same identity:
+50 of 50, in replicas and clones. Node.js 20 has one asynchronous resource for all of a connection's requests, so properties of that
+resource and maps keyed by its id leaked too. We had looked only at ways to reach the socket.
+
+Putting the resource's properties back before each request was written first, and dropped unrun. It does not cover the ids, and it would have given every request the first
+one's store, if a tracer sets that before the agent looks. Now each request's handler and its body's events run in an `AsyncResource` of its own. All three leaks fell to 0.
+`TestNodeRequestDoesNotInheritTheContextOfTheLastOnItsConnection` has them.
+
+Subscribers to Node's diagnostics channels, and a request class of the program's own, run before the agent and are given the real socket. Such a server now sends no receipt.
+So one with a tracer that subscribes there has a connection for each request, as before receipts.

@@ -13,7 +13,7 @@ collector, and that one must keep scaling.
 | Compare the sample's answer with the deploy's | Kept, where nothing else can explain a difference. |
 | Serve, and start again until a start has all its hosts | Kept, for all other cases. |
 
-**Refused on proof.** The deploy keeps a digest of the sample's answer. A replica that no host has answered runs the sample twice. If both
+**Refused on proof.** The deploy keeps the status and length of the sample's answer. A replica that no host has answered runs the sample twice. If both
 answers agree and are not the deploy's, the start fails. An answer that names its process would fail too, so a node that has seen two such
 replicas differ stops comparing. That costs such a server one start on each node.
 
@@ -40,8 +40,12 @@ and it is scaled from one replica to four meanwhile. No request was refused in a
 At first a host's latest call was judged for as long as a late load was awaited. In an overloaded sale that may be a buyer's, refused with 429, and
 sound replicas would have been replaced. Found by reading.
 
+The comparison was first of the whole body. A tester's healthy server, whose page shows the time, then could not grow while its collector was down, and after
+a restart of its nodes had no instance until the minute changed. Now only the status and the length are compared with the deploy's. Missing data that leaves the length as it was
+makes a replica provisional, and a date whose length changes still refuses one. Refusing only while a sound replica serves was not built: it gives wrong answers just when all are lost.
+
 **Costs.** A healthy server's newest replica on each node is restarted now and then while its collector is down. A server whose sample
-reports a missing host with status 200 cannot grow meanwhile; the error says why. At a full quota a Go function's drain now
+reports a missing host with status 200 can start no replica meanwhile, even if it has none; the error says why. At a full quota a Go function's drain now
 [waits for its hosts](../bugs/bug-j1724-drain-waits-for-an-optional-host.md), as a server's does.
 
 **What is left.** While the host is down, a replica whose sample does not show the loss gives wrong answers.

@@ -104,6 +104,15 @@ func TestReplicasThatStartedWithoutTheirDataAreReplacedOnceItIsBack(t *testing.T
 	})
 }
 
+func TestReplicasWhoseSampleShowsTheDateStartWithoutAHost(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.write("sample: {path: /dated}")
+	s.run("deploy", s.dir)
+	s.prices.Close()
+	s.run("scale", "shop", "4")
+}
+
 func TestReplicasWhoseSampleNamesThemStartWithoutAHost(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, manifest.RuntimeProcess)

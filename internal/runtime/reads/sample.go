@@ -8,19 +8,25 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 )
 
-// Digest stands for an answer's status and body. It is never 0, and too short to give a secret in the body away.
+// Shape stands for an answer's status and length, and is never 0. Missing data changes those, where a date in the body seldom does.
+func Shape(answer abi.Response) uint32 {
+	const statuses = 1000
+	return uint32(len(answer.Body)*statuses+answer.Status)<<1 | 1
+}
+
+// Digest stands for an answer's status and body.
 func Digest(answer abi.Response) uint32 {
-	return crc32.Update(uint32(answer.Status), crc32.IEEETable, answer.Body) | 1
+	return crc32.Update(uint32(answer.Status), crc32.IEEETable, answer.Body)
 }
 
 // NoteSample records how the start answered the sample.
 func (r *Record) NoteSample(answer abi.Response) {
 	if r != nil {
-		r.sample.Store(Digest(answer))
+		r.sample.Store(Shape(answer))
 	}
 }
 
-// Sample is the Digest of that answer, or 0.
+// Sample is the Shape of that answer, or 0.
 func (r *Record) Sample() uint32 { return r.sample.Load() }
 
 // A sampleSeen is how the replicas of one revision have answered the sample without their hosts.
