@@ -21,6 +21,15 @@ No answer was wrong. In the run that failed, small commands took 3 to 4 s and re
 
 The last two rows are a control, with no refusal or error in either. cba8b605 was not run on swamped cores, so whether it breaks these too is not shown.
 
+## A tester's finds
+
+| Find | At c03f4e22 | Now |
+|---|---|---|
+| A Node.js request inherited the last one's `AsyncLocalStorage` store, and so its buyer's identity | right | [Fixed](../decisions/receipts.md#a-leak-that-no-socket-showed) |
+| A healthy replica whose sample shows the time could not start while an optional host was down | right | [Fixed](../decisions/starts-during-an-outage.md) for a date of fixed length |
+| The same, if its sample says with status 200 that the host is down | right | Open, with an upgrade step |
+| A Go function with `quota: 1` refuses buyers for 20 s after a handler hangs | 10 s, and its memory was lost | Open |
+
 ## A seeded test that passes by chance
 
 `TestCrowdedFleetsComeToAFairRest` failed at 6128b661 on seed 29, and passes since later changes shifted its random draws. Nothing was fixed.
