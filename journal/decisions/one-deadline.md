@@ -64,3 +64,15 @@ With both corrections, the real step lost 9.2 and 7.7%, against 13.8 and 9.0% wi
 
 The limit on peers at first also held for a priority that had not overflowed, and counted a link's lag as a queue. Real runs then lost 0.37% of the orders, and 14.1% on
 the slow link. After 84df2f48 they lost none, and 12.4 to 12.6%.
+
+## At the full rate, on ten cores
+
+These are of 119c4461, on seeds 73101 to 73104, while the machine's other cores were busy. No earlier commit ran in turn with them. **Both miss the target of 6%.**
+
+| Scenario | Lost, % | c03f4e22, on another machine |
+|---|---|---|
+| `hard/shop-stranded-16` | 14.1, 11.2, 8.7, 8.9 | 6.4 to 17 |
+| `hard/shop-many-lanes-16` | 20.2, 11.8, 7.2, 9.6 | 21.1, 29.9 |
+
+In the first of those runs, 60% of the lost were refused at the door, 16% at `pricing`, and 16% were late. 29% of the cores' time was idle, but nodes waited for a core
+0.6 s for each second that they ran. They forwarded 47% of the requests, and took 3.8 ms of CPU for each checkout, as much as the instances. So cheaper and nearer calls come next.

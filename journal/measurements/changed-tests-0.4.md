@@ -8,7 +8,7 @@ cba8b605 to 2f6ffca4. It ran none of them. It found no limit, seed or workload o
 | Test | What it no longer catches |
 |---|---|
 | Those of `echo_test.go`, in runtime/process | They ran Node.js, Jetty and Tomcat with `FORKTREE_KEEP_ALIVE: on`, and now run the default. Since this reading, the tests of late writes and of answers by hand run both ways (990d06d2). The others, and so Tomcat, run only the default. |
-| `TestSuspectThatOthersReachHidesNoDeadNode` | It checks that the suspects do not explain the missing rights, but not that all holders are then probed. |
+| `TestSuspectThatOthersReachHidesNoDeadNode` | It checks that the suspects do not explain the missing rights, but not that all holders are then probed. That check has since been put back. |
 
 ## They ask for something else, since the product changed
 

@@ -118,7 +118,7 @@ func Run(ctx context.Context, config Config) {
 }
 
 func (w *watcher) round(ctx context.Context) error {
-	candidates, holdings, err := w.candidates(ctx)
+	candidates, holdings, err := w.candidates(ctx, w.Catalog)
 	if err != nil {
 		return err
 	}
@@ -148,12 +148,18 @@ func (w *watcher) reach() fencing.Reach {
 	return reach
 }
 
+// A ledger says which nodes hold rights.
+type ledger interface {
+	Holdings(ctx context.Context) (map[string]catalog.Holding, error)
+	HoldingsOf(ctx context.Context, nodes []string) (map[string]catalog.Holding, error)
+}
+
 // candidates are the nodes to probe: the last round's suspects, or every holder if those do not
 // account for all the rights that are missing. Only then is the whole ledger read.
-func (w *watcher) candidates(ctx context.Context) (nodes []string, _ map[string]catalog.Holding, _ error) {
+func (w *watcher) candidates(ctx context.Context, rights ledger) (nodes []string, _ map[string]catalog.Holding, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	holdings, err := w.Catalog.HoldingsOf(ctx, w.fencer.Suspects())
+	holdings, err := rights.HoldingsOf(ctx, w.fencer.Suspects())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -161,7 +167,7 @@ func (w *watcher) candidates(ctx context.Context) (nodes []string, _ map[string]
 	if w.explain(known, holdings) || time.Since(w.sweptAt) <= sweepPause {
 		return known, holdings, nil
 	}
-	if holdings, err = w.Catalog.Holdings(ctx); err != nil {
+	if holdings, err = rights.Holdings(ctx); err != nil {
 		return nil, nil, err
 	}
 	w.sweptAt = time.Now()

@@ -183,12 +183,27 @@ func TestMachineWithItsAddressInAnotherSiteSparesNoDeadNode(t *testing.T) {
 	}
 }
 
+type fixedLedger map[string]catalog.Holding
+
+func (l fixedLedger) Holdings(context.Context) (map[string]catalog.Holding, error) {
+	return maps.Clone(l), nil
+}
+
+func (l fixedLedger) HoldingsOf(_ context.Context, nodes []string) (map[string]catalog.Holding, error) {
+	some := map[string]catalog.Holding{}
+	for _, node := range nodes {
+		some[node] = l[node]
+	}
+	return some, nil
+}
+
 func TestSuspectThatOthersReachHidesNoDeadNode(t *testing.T) {
 	supplies := map[string]fencing.Supply{"shop": {Minted: 4, Quota: 4, Held: 3}}
 	holdings := map[string]catalog.Holding{"cut": {Rights: map[string]int{"shop": 1}}, "dead": {Rights: map[string]int{"shop": 1}}}
 	w := &watcher{Config: Config{Supplies: func() map[string]fencing.Supply { return supplies }}, reachedBy: map[string]string{"cut": "far"}}
-	if w.explain([]string{"cut"}, holdings) {
-		t.Error("only the suspect is probed")
+	w.fencer.Review(0, 0, fencing.Reach{}, supplies, []fencing.Suspect{{Node: "cut", Rights: holdings["cut"].Rights}})
+	if probed, _, err := w.candidates(t.Context(), fixedLedger(holdings)); len(probed) != len(holdings) {
+		t.Errorf("only %v are probed: %v", probed, err)
 	}
 	if !w.explain([]string{"cut", "dead"}, holdings) {
 		t.Error("all are probed, though the dead node is known")
