@@ -39,7 +39,8 @@ test waits, and of each process compiling its guests again. But the many tests t
 | All of `.ci/run` | 38 to 50 min, on an idle machine | 22 min, and 12 more for two tests that started late |
 
 One of those two was `TestWithImagesOnDemand`, whose 29 clusters ran in turn, for 18 minutes. They are top-level tests now, and `timings.txt` starts the longest first.
-That run had six failures. Five came from changes of the hour before, and one is [a seed that depends on chance](../measurements/checks-0.4.md).
+On the idle machine, all of `.ci/run` then took 22 minutes at cec62faa, and its 2,451 tests had no failure.
+The first run had six failures. Five came from changes of the hour before, and one is [a seed that depends on chance](../measurements/checks-0.4.md).
 
 ## What it does not cure
 

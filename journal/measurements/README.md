@@ -4,6 +4,7 @@ These figures are of the commits that each page names. [docs/performance.md](../
 
 - [changed-tests-0.4](changed-tests-0.4.md): a model's second reading of the tests that changed for 0.4
 - [checks-0.4](checks-0.4.md): the promises and a tester's finds, after the speed work
+- [onsale-servers-0.4](onsale-servers-0.4.md): the on-sale in three languages and a step, in turn with c03f4e22, and where the time goes
 - [sale-32-on-machines](sale-32-on-machines.md): the sale, a lost site and fencing on eight machines, after the first speed work
 - [full-size-c03f4e22](full-size-c03f4e22.md): where the time goes on 800 nodes, beside the limit: the sale, a lost site, a burst and real browsers
 - [caveats-after-0.3](caveats-after-0.3.md): which of 0.3's caveats were removed, and why the others stay
