@@ -36,3 +36,9 @@ The last two rows are a control, with no refusal or error in either. cba8b605 wa
 On seeds 1 to 200 it fails 8, and 4 at c03f4e22. Taking out the kept instances and the shift of service time leaves the same 8. A function of
 higher priority claims room for chance peaks, about 2.5 times its load at two busy instances a site, while lower ones starve. Not claiming for
 requests just over the mean left 6, and was not kept.
+
+## A test that raced with a purge
+
+The full run at 886e44b2 had one failure: `TestRenewalEndsOnceItsRevisionIsDeletedOrReplaced`, with "a node has removed unused snapshots since it stored this one". It deletes a
+function and then called `publish`, which the purge's fence may rightly refuse. The product only calls that through `release`, which asks again, and now so does the test. It failed
+3 of 720 runs before, and none of 720 after, on the same crowded cores. A second reader found it as strict.

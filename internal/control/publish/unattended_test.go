@@ -68,7 +68,7 @@ func TestRenewalEndsOnceItsRevisionIsDeletedOrReplaced(t *testing.T) {
 	starts.await(t, 2)
 	must(t, m.config.Catalog.Delete(t.Context(), catalog.Command{}, "f0"))
 	starts.await(t, 1)
-	_, err := m.publish(t.Context(), manifest.NewCloned("f1"), captured{snapshot: m.save(t)}, catalog.Rollout{}, nil)
+	_, err := m.release(t.Context(), manifest.NewCloned("f1"), captured{snapshot: m.save(t)}, catalog.Rollout{}, nil) // which asks again if the delete has raised a fence
 	must(t, err)
 	starts.await(t, 0)
 	if failures := m.RepublishFailures(); len(failures) > 0 {
