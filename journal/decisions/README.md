@@ -43,6 +43,7 @@ Read these first, in this order.
 - [whose-call](whose-call.md): which request a call's time and mark come from
 - [two-halves-of-an-exchange](two-halves-of-an-exchange.md): each half of a request ends once
 - [typed-claims](typed-claims.md): room goes by the reason for a need
+- [lasting-claims](lasting-claims.md): a bunch of requests takes no room from another function
 - [tight-quotas-in-the-claims-test](tight-quotas-in-the-claims-test.md): how the seeded test of claims runs short of rights
 - [overdue-starts](overdue-starts.md): a start that hangs is not capacity
 - [orphans](orphans.md): when to leave a parent, and when to give up

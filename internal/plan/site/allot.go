@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/allot"
 	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/share"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -20,10 +21,11 @@ import (
 type claimState struct {
 	foresight    demand.Foresight
 	level        demand.Level
-	noInflowAt   time.Duration
 	need, want   demand.Steady
 	presentLevel demand.Level
 	present      demand.Steady
+
+	imported, inflow, claimed demand.Lasting // see lastingLoad
 
 	slowUntil    time.Duration // see endsSlowly
 	crampedUntil time.Duration // a node's refusal may be for want of memory
@@ -174,7 +176,8 @@ func (s *survey) makeClaim(r rivals) {
 		c.Places[n.index] = place
 	}
 
-	need := s.foreseeNeed(r.end)
+	lasting := s.lastingLoad()
+	need := s.foreseeNeed(lasting, r.end)
 	want := need
 	switch {
 	case s.startsSlowly(): // it is sized with headroom
@@ -191,7 +194,7 @@ func (s *survey) makeClaim(r rivals) {
 	rights := s.total(func(n *surveyed) int { return n.Rights - n.Leaving })
 	c.Min = min(c.Min, rights)
 	demanded := s.claims.need.Update(s.Now, need, patience) + s.total(func(n *surveyed) int { return n.Ending })
-	c.Demand = min(demanded, max(1, s.claims.present.Update(s.Now, s.presentNeed(), patience)))
+	c.Demand = min(demanded, max(1, s.claims.present.Update(s.Now, s.presentNeed(lasting), patience)))
 	c.Urgent, c.Need = min(s.want, demanded), min(max(o.Floor, s.plan.Due, demanded), rights)
 	c.Want = min(max(c.Need, s.claims.want.Update(s.Now, want, patience)), rights)
 	if r.lowest >= c.Priority {
@@ -199,6 +202,9 @@ func (s *survey) makeClaim(r rivals) {
 	}
 	c.Reserve = max(0, min(s.want, rights)-c.Want) * btoi(s.reserve > 0)
 }
+
+// unmet is the instances that the whole fleet lacks for its requests.
+func (s *survey) unmet() int { return s.plan.Outlook.Busy - s.plan.Outlook.Running() }
 
 // shortOfMin is the lasting instances that the whole fleet lacks for the minimum.
 func (s *survey) shortOfMin() int {
@@ -220,33 +226,45 @@ func (s *survey) divideMinimum() []int {
 	return share.Divide(s.plan.Min, claims)
 }
 
+// A bunched load is what does not come from a site's own buyers, one by one.
+type bunched struct {
+	imported demand.Trend
+	inflow   float64 // busy instances that the lead expects other sites to need here
+	claimed  float64
+}
+
+// lastingLoad is the part of that which is worth ending another function's instances for. While the fleet has instances enough,
+// a queue that spills or a few requests that run long are over before any could make way. journal/decisions/lasting-claims.md has the evidence.
+func (s *survey) lastingLoad() bunched {
+	state := &s.claims
+	rate := state.imported.Update(s.Now, s.imported.Once, tuning.InflowPatience)
+	b := bunched{
+		imported: demand.Trend{Once: rate, Twice: min(rate, s.imported.Twice)},
+		inflow:   state.inflow.Update(s.Now, max(s.plan.Overflow, s.plan.Inflow), tuning.InflowPatience),
+		claimed:  state.claimed.Update(s.Now, s.claimed, pool.SlowRequest),
+	}
+	if s.unmet() > 0 || s.service > pool.SlowRequest {
+		return bunched{s.imported, max(b.inflow, s.plan.Overflow), s.claimed}
+	}
+	return b
+}
+
 // presentNeed is the instances that the requests which come now call for. It leaves out calls that are yet to be made.
-func (s *survey) presentNeed() float64 {
-	load := s.imported
+func (s *survey) presentNeed(b bunched) float64 {
+	load := b.imported
 	for _, n := range s.members {
 		load = load.Add(n.Entry)
 	}
 	rate := s.claims.presentLevel.Believed(s.Now, load, load.Once)
-	return demand.Staff(demand.Busy(rate, s.service, tuning.MaxLookahead, s.open, s.claimed))
+	return demand.Staff(demand.Busy(rate, s.service, tuning.MaxLookahead, s.open, b.claimed))
 }
 
 // foreseeNeed is the instances that demand will call for by the time that another function's have ended, and its own have started.
-func (s *survey) foreseeNeed(endTime time.Duration) float64 {
-	load := s.entry.Add(s.imported)
+func (s *survey) foreseeNeed(b bunched, endTime time.Duration) float64 {
+	load := s.entry.Add(b.imported)
 	ahead := 2*tuning.ReactionTime + endTime + s.startTime
-	busyAt := func(rate float64) float64 { return demand.Busy(rate, s.service, ahead, s.open, s.claimed) }
-	rate := s.claims.foresight.Rate(s.Now, load, ahead)
-	busy := busyAt(s.claims.level.Believed(s.Now, load, rate))
-	chance := demand.Staff(busyAt(rate)) - demand.Staff(busy) // may start instances, but is no reason to end another's
-
-	if s.plan.Inflow == 0 {
-		s.claims.noInflowAt = s.Now
-	}
-	inflow := s.plan.Overflow
-	if s.Now > s.claims.noInflowAt+tuning.InflowPatience {
-		inflow = max(inflow, s.plan.Inflow)
-	}
-	busy += max(0, inflow-s.imported.Once*s.service.Seconds())
+	rate := s.claims.level.Believed(s.Now, load, s.claims.foresight.Rate(s.Now, load, ahead))
+	busy := demand.Busy(rate, s.service, ahead, s.open, b.claimed) + max(0, b.inflow-b.imported.Once*s.service.Seconds())
 
 	servedElsewhere := len(s.plan.Spill) > 0 && busy < tuning.ImportThreshold && !slices.ContainsFunc(s.members, (*surveyed).equipped)
 	switch {
@@ -257,7 +275,7 @@ func (s *survey) foreseeNeed(endTime time.Duration) float64 {
 	case s.startsSlowly():
 		return min(max(demand.Staff(busy), min(busy/tuning.SlowStartFill, s.need-s.reserve)), float64(s.fn.Quota))
 	}
-	return min(max(demand.Staff(busy), s.need-s.reserve-chance), float64(s.fn.Quota))
+	return min(demand.Staff(busy), float64(s.fn.Quota))
 }
 
 // takeAllotment takes what was free before the division too.
@@ -268,6 +286,11 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 	if short := s.shortOfMin(); short > 0 {
 		prospect.Min = max(prospect.Min, s.total((*surveyed).lasting)+short)
 	}
+	// Nor does it send a site requests that others have no room for, until that shows what they could take from an equal.
+	demanded := prospect.Demand
+	if s.unmet() > 0 {
+		prospect.Demand = max(demanded, s.live()+s.unmet())
+	}
 	forImages, _ := s.withSpare(float64(s.prepare))
 	planned := min(max(int(math.Ceil(forImages)), s.prepare, s.claim.Want, 1), s.fn.Quota)
 	reach, within := site.Reach(prospect, planned)
@@ -275,7 +298,7 @@ func (s *survey) takeAllotment(site *allot.Site, free []allot.Free, awaited []bo
 		_, most := site.Reach(prospect, asked)
 		s.furtherRoom = max(0, most-within)
 	}
-	s.vacant = false
+	s.vacant, prospect.Demand = false, demanded
 	for _, n := range s.members {
 		place, left := s.claim.Places[n.index], site.Free[n.index]
 		s.vacant = s.vacant || left.Fits(&place) > 0
@@ -320,7 +343,7 @@ func (s *survey) timeEndings() {
 		if was && n.Live < e.live {
 			state.endTime += (s.Now - e.since - state.endTime) / 4
 		}
-		if n.allotment.Limit(n.Live) == n.Live {
+		if n.allotment.Limit(n.Live) == n.Live || n.Limit >= n.Live { // a node that has not heard of its cap is not slow to end
 			continue
 		}
 		if !was || n.Live < e.live {
