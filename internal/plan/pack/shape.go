@@ -4,20 +4,23 @@ import (
 	"fmt"
 	"hash/crc32"
 	"reflect"
+	"unsafe"
 )
 
 // A shape is what writer and reader need to know of a type.
 type shape struct {
 	kind   kind
 	typ    reflect.Type
-	zero   reflect.Value
+	size   uintptr
+	zero   unsafe.Pointer
 	fields []field // of a record
 	elem   *shape  // of a pointer, list or table
 }
 
 type field struct {
 	*shape
-	index int
+	index  int
+	offset uintptr
 }
 
 type kind uint8
@@ -41,15 +44,16 @@ type Format[T any] struct{ shape *shape }
 func NewFormat[T any]() Format[T] { return Format[T]{newShape(reflect.TypeFor[T]())} }
 
 func newShape(t reflect.Type) *shape {
-	s := &shape{typ: t, zero: reflect.Zero(t)}
+	zero := reflect.New(t)
+	s := &shape{typ: t, size: t.Size(), zero: zero.UnsafePointer()}
 	switch k := t.Kind(); {
 	case k == reflect.Bool:
 		s.kind = flag
-	case s.zero.CanInt():
+	case zero.Elem().CanInt():
 		s.kind = signed
-	case s.zero.CanUint():
+	case zero.Elem().CanUint():
 		s.kind = unsigned
-	case s.zero.CanFloat():
+	case zero.Elem().CanFloat():
 		s.kind = float
 	case k == reflect.String:
 		s.kind = name
@@ -63,7 +67,7 @@ func newShape(t reflect.Type) *shape {
 		s.kind = record
 		for i := range t.NumField() {
 			if f := t.Field(i); f.IsExported() && f.Tag.Get("cbor") != "-" {
-				s.fields = append(s.fields, field{newShape(f.Type), i})
+				s.fields = append(s.fields, field{newShape(f.Type), i, f.Offset})
 			}
 		}
 	default:
@@ -71,6 +75,9 @@ func newShape(t reflect.Type) *shape {
 	}
 	return s
 }
+
+// at returns the value of that shape at an address.
+func (s *shape) at(p unsafe.Pointer) reflect.Value { return reflect.NewAt(s.typ, p).Elem() }
 
 // version changes with the way that values are written.
 const version = 1

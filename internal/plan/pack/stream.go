@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"reflect"
+	"unsafe"
 )
 
 // A Stream names one. An Encoder's owner chooses the names, and should not repeat them, even after a restart.
@@ -36,7 +37,7 @@ func (e *Encoder[T]) Append(dst []byte, value *T, name func() Stream) []byte {
 		e.stream, e.last, e.writer = name(), new(T), writer{}
 	}
 	e.writer.out = append(binary.LittleEndian.AppendUint32(dst, uint32(e.stream)), e.place)
-	e.writer.value(e.Format.shape, reflect.ValueOf(e.last).Elem(), reflect.ValueOf(value).Elem())
+	e.writer.value(e.Format.shape, unsafe.Pointer(e.last), unsafe.Pointer(value))
 	e.last, dst, e.writer.out = value, e.writer.out, nil
 	e.place++
 	return dst

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"reflect"
 	"slices"
+	"unsafe"
 )
 
 // Each kind is written as varints, given the value that it replaces:
@@ -30,51 +31,57 @@ type writer struct {
 
 func (w *writer) number(n uint64) { w.out = binary.AppendUvarint(w.out, n) }
 
-// same is a quick look. If it is true the two are equal, but containers may be equal though it is false.
-func (s *shape) same(was, is reflect.Value) bool {
-	switch s.kind {
-	case flag:
-		return was.Bool() == is.Bool()
-	case signed:
-		return was.Int() == is.Int()
-	case unsigned:
-		return was.Uint() == is.Uint()
-	case float:
-		return math.Float64bits(was.Float()) == math.Float64bits(is.Float())
-	case name:
-		return was.String() == is.String()
-	case pointer, table:
-		return was.UnsafePointer() == is.UnsafePointer()
-	case list:
-		return was.UnsafePointer() == is.UnsafePointer() && was.Len() == is.Len()
+// The writer goes by addresses, each of a value of the shape beside it, and only reads them. Nearly all of its work is
+// to find that a field has not changed, which takes four times as long by reflection.
+
+// same is a quick look at the two values' own bytes. If it is true they are equal, but containers may be equal though it is false.
+func (s *shape) same(was, is unsafe.Pointer) bool {
+	switch {
+	case s.kind == name:
+		return *(*string)(was) == *(*string)(is)
+	case s.size == 1:
+		return *(*byte)(was) == *(*byte)(is)
+	case s.size == 8:
+		return *(*[8]byte)(was) == *(*[8]byte)(is)
 	}
-	return false
+	return unsafe.String((*byte)(was), s.size) == unsafe.String((*byte)(is), s.size)
+}
+
+func (s *shape) signed(p unsafe.Pointer) int64 {
+	if s.size == 8 {
+		return *(*int64)(p)
+	}
+	return s.at(p).Int()
+}
+
+func (s *shape) float(p unsafe.Pointer) float64 {
+	if s.size == 8 {
+		return *(*float64)(p)
+	}
+	return s.at(p).Float()
 }
 
 // value writes is, and reports whether it differs from was. If not, the caller may take the bytes back.
-func (w *writer) value(s *shape, was, is reflect.Value) (changed bool) {
+func (w *writer) value(s *shape, was, is unsafe.Pointer) (changed bool) {
 	switch s.kind {
 	case flag:
-		w.out = append(w.out, 0)
-		if is.Bool() {
-			w.out[len(w.out)-1] = 1
-		}
+		w.out = append(w.out, *(*byte)(is))
 	case signed:
-		w.out = binary.AppendVarint(w.out, is.Int()-was.Int())
+		w.out = binary.AppendVarint(w.out, s.signed(is)-s.signed(was))
 	case unsigned:
-		w.out = binary.AppendVarint(w.out, int64(is.Uint()-was.Uint()))
+		w.out = binary.AppendVarint(w.out, int64(s.at(is).Uint()-s.at(was).Uint()))
 	case float:
-		w.number(bits.ReverseBytes64(math.Float64bits(is.Float())))
+		w.number(bits.ReverseBytes64(math.Float64bits(s.float(is))))
 	case name:
-		w.name(is.String())
+		w.name(*(*string)(is))
 	case record:
 		return w.record(s, was, is)
 	case pointer:
-		return w.pointer(s, was, is)
+		return w.pointer(s, *(*unsafe.Pointer)(was), *(*unsafe.Pointer)(is))
 	case list:
-		return w.list(s, was, is)
+		return w.list(s, *(*[]struct{})(was), *(*[]struct{})(is))
 	case table:
-		return w.table(s, was, is)
+		return w.table(s, s.at(was), s.at(is))
 	}
 	return !s.same(was, is)
 }
@@ -96,7 +103,7 @@ func (w *writer) name(name string) {
 
 // change writes a field or an element at that distance from the last, unless it is as it was.
 // What is taken back has numbered no name, since the reader has had each of those before.
-func (w *writer) change(distance int, s *shape, was, is reflect.Value) (written bool) {
+func (w *writer) change(distance int, s *shape, was, is unsafe.Pointer) (written bool) {
 	mark := len(w.out)
 	w.number(uint64(distance))
 	if written = w.value(s, was, is); !written {
@@ -105,10 +112,10 @@ func (w *writer) change(distance int, s *shape, was, is reflect.Value) (written 
 	return written
 }
 
-func (w *writer) record(s *shape, was, is reflect.Value) (changed bool) {
+func (w *writer) record(s *shape, was, is unsafe.Pointer) (changed bool) {
 	last := -1
 	for i, f := range s.fields {
-		if was, is := was.Field(f.index), is.Field(f.index); !f.same(was, is) && w.change(i-last, f.shape, was, is) {
+		if was, is := unsafe.Add(was, f.offset), unsafe.Add(is, f.offset); !f.same(was, is) && w.change(i-last, f.shape, was, is) {
 			last = i
 		}
 	}
@@ -116,59 +123,60 @@ func (w *writer) record(s *shape, was, is reflect.Value) (changed bool) {
 	return last >= 0
 }
 
-func (w *writer) pointer(s *shape, was, is reflect.Value) (changed bool) {
+func (w *writer) pointer(s *shape, was, is unsafe.Pointer) (changed bool) {
+	if is == nil {
+		w.number(0)
+		return was != nil
+	}
+	w.number(1)
+	return w.value(s.elem, cmp.Or(was, s.elem.zero), is) || was == nil
+}
+
+// list takes the slices without their elements' type, which is in the shape.
+func (w *writer) list(s *shape, was, is []struct{}) (changed bool) {
+	if is == nil {
+		w.number(0)
+		return was != nil
+	}
+	w.number(uint64(len(is) + 1))
+	element := func(list []struct{}, i int) unsafe.Pointer {
+		return unsafe.Add(unsafe.Pointer(unsafe.SliceData(list)), uintptr(i)*s.elem.size)
+	}
+	last, kept := -1, min(len(was), len(is))
+	for i := range kept {
+		if was, is := element(was, i), element(is, i); !s.elem.same(was, is) && w.change(i-last, s.elem, was, is) {
+			last = i
+		}
+	}
+	for i := kept; i < len(is); i++ {
+		w.number(uint64(i - last))
+		w.value(s.elem, s.elem.zero, element(is, i))
+		last = i
+	}
+	w.number(0)
+	return last >= 0 || was == nil || len(was) != len(is)
+}
+
+func (w *writer) table(s *shape, was, is reflect.Value) (changed bool) {
 	if is.IsNil() {
 		w.number(0)
 		return !was.IsNil()
 	}
-	w.number(1)
-	if was.IsNil() {
-		w.value(s.elem, s.elem.zero, is.Elem())
-		return true
-	}
-	return w.value(s.elem, was.Elem(), is.Elem())
-}
-
-// length opens a list or a table, and reports whether that alone is a change.
-func (w *writer) length(was, is reflect.Value) (changed bool) {
-	if is.IsNil() {
-		w.number(0)
-	} else {
-		w.number(uint64(is.Len() + 1))
-	}
-	return was.IsNil() != is.IsNil() || was.Len() != is.Len()
-}
-
-func (w *writer) list(s *shape, was, is reflect.Value) (changed bool) {
-	if changed = w.length(was, is); is.IsNil() {
-		return changed
-	}
-	last, kept := -1, min(was.Len(), is.Len())
-	for i := range kept {
-		if was, is := was.Index(i), is.Index(i); !s.elem.same(was, is) && w.change(i-last, s.elem, was, is) {
-			last = i
-		}
-	}
-	for i := kept; i < is.Len(); i++ {
-		w.number(uint64(i - last))
-		w.value(s.elem, s.elem.zero, is.Index(i))
-		last = i
-	}
-	w.number(0)
-	return changed || last >= 0
-}
-
-func (w *writer) table(s *shape, was, is reflect.Value) (changed bool) {
-	changed = w.length(was, is)
+	w.number(uint64(is.Len() + 1))
+	changed = was.IsNil() || was.Len() != is.Len()
 	keys := is.MapKeys()
 	slices.SortFunc(keys, func(a, b reflect.Value) int { return cmp.Compare(a.String(), b.String()) })
+	before, after := reflect.New(s.elem.typ), reflect.New(s.elem.typ) // a map's values have no address
 	for _, key := range keys {
 		w.name(key.String())
-		before := was.MapIndex(key)
-		if !before.IsValid() {
-			before, changed = s.elem.zero, true
+		if old := was.MapIndex(key); old.IsValid() {
+			before.Elem().Set(old)
+		} else {
+			before.Elem().SetZero()
+			changed = true
 		}
-		changed = w.value(s.elem, before, is.MapIndex(key)) || changed
+		after.Elem().Set(is.MapIndex(key))
+		changed = w.value(s.elem, before.UnsafePointer(), after.UnsafePointer()) || changed
 	}
 	return changed
 }
