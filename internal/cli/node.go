@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/peer/linkmodel"
 	"github.com/forktree/forktree/internal/plan/standby"
 	"github.com/forktree/forktree/internal/runtime/output"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // maxCacheMB keeps sums of bytes from overflowing.
@@ -40,9 +41,10 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.IntVar(&l.room, "room", 8, "most instances on a node, of all functions together")
 	flags.IntVar(&l.slots, "slots", depot.DefaultSlots, "most lazy links that a node has at once")
 	flags.IntVar(&l.waiting, "waiting", 4, "blank processes that a node keeps ready to become instances")
-	// A limit ends one instance before the machine runs short: under 512 MB, a request that had taken 1.9 GB gets 502. It is
-	// off because only the operator knows what the machine can spare. Set it in production. See journal/decisions/bounds.md.
-	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
+	// A limit ends one instance before the machine runs short: under 512 MB, a request that had taken 1.9 GB gets 502. Unless a cgroup
+	// has one it is off, because only the operator knows what the machine can spare. Set it in production. See journal/decisions/bounds.md.
+	flags.Int64Var(&l.memoryMB, "memory-limit-mb", defaultMemoryMB(),
+		"most memory for a node's images and instances, and 0 for no limit; unless given, three quarters of any limit that its cgroup has")
 	flags.Int64Var(&l.standbyMB, "standby-mb", standby.DefaultMB, "most memory to keep filled with the images of functions that the node is not running")
 	flags.Int64Var(&l.cacheMB, "disk-cache-mb", standby.DefaultCacheMB,
 		"most disk space for images cached beside the stored copies; unless given, there is none with --standby-mb 0")
@@ -57,6 +59,14 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.DurationVar(&l.lazyLatency, "lazy-latency", 0, "modelled latency to add to each fetch on a lazy link")
 	flags.TextVar(&l.logLevel, "log-level", slog.LevelInfo, "the least `level` that a node logs: debug, info, warn or error")
 	return flags
+}
+
+// defaultMemoryMB leaves a quarter for the node itself: its clients, its voter and a deploy.
+func defaultMemoryMB() int64 {
+	if limit, limited := ram.GroupLimit(); limited {
+		return limit / 4 * 3 >> 20
+	}
+	return 0
 }
 
 // changedFlags spells out again the flags that the command line set.
@@ -110,6 +120,7 @@ type nodeOptions struct {
 	tokenFile, linkModel string
 	formerTokenFile      string
 	logFormat            string
+	temporaryFlag        *pflag.Flag
 }
 
 // NodeCommand returns the command that runs one node. adjust, if not nil, may
@@ -163,6 +174,9 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Name, "name", "", "the node's name, unique in its cluster (default: the host's name)")
 	flags.StringVar(&c.Site, "site", "default", "the site that it stands in")
 	flags.StringVar(&c.Dir, "data", "", "its private folder (default: "+homeEnv+"/nodes/NAME)")
+	flags.BoolVar(&c.Temporary, "temporary", false,
+		"hold no stored copy, and leave the cluster for good on stopping (default: if the folder is a Kubernetes emptyDir, unless the node votes)")
+	o.temporaryFlag = flags.Lookup("temporary")
 	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds the join token")
 	// This keeps stored snapshots readable under a new join token; it has no gain to measure. It is off because an old token
 	// should open nothing. Give it only while the token is being changed. See journal/decisions/server-secrets.md.
@@ -236,6 +250,13 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 			return config, err
 		}
 		config.Dir = filepath.Join(dir, "nodes", config.Name)
+	}
+	_, votes := config.Voters[config.Name]
+	votes = votes || len(config.Voters)+len(config.Join)+len(config.External.Endpoints) == 0
+	if !o.temporaryFlag.Changed {
+		config.Temporary = !votes && inEmptyDir(config.Dir)
+	} else if config.Temporary && votes {
+		return config, usagef("a voter cannot be --temporary; give the node --join or --etcd")
 	}
 	if o.linkModel != "" {
 		model, err := linkmodel.Open(o.linkModel)

@@ -19,6 +19,7 @@ import (
 type Config struct {
 	Name, Site string
 	Dir        string // private to the node
+	Temporary  bool   // see catalog.Member
 	Token      string // the cluster's join token
 	// FormerToken, if set, opens stored copies from before the join token was changed.
 	FormerToken string

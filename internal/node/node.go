@@ -40,6 +40,7 @@ import (
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/sys/ram"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/history"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
@@ -88,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
+	ram.ForgetKills()
 	tracer, err := n.prepareGateway()
 	if err != nil {
 		return err
@@ -109,6 +111,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.closeOrLeave("the catalog", n.catalog)
+	n.peers = api.NewPeers(n.dialer(api.Protocol))
+	if n.Temporary {
+		defer n.resign() // after the runtime has ended every instance
+	}
 	n.transport.SetEpoch(func() string { return n.catalog.View().Epoch })
 
 	n.clock.Follow(ctx, wallclock.Config{Others: n.otherMembers, Dial: n.dialer(wallclock.Protocol), Log: n.Log})
@@ -149,7 +155,6 @@ func Run(ctx context.Context, config Config) error {
 		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
 		StreamMemory: n.StreamMemoryMB << 20, Passes: n.passes(),
 	})
-	n.peers = api.NewPeers(n.dialer(api.Protocol))
 	n.drainer = &drainer{
 		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,
 		catalog: n.catalog, depot: n.depot, gateway: n.gateway, peers: n.peers, loop: n.loop, permits: permits,
@@ -183,7 +188,7 @@ func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 		return nil, err
 	}
 	self := catalog.Member{
-		Name: n.Name, Site: n.Site, Room: n.Room, Machine: cores.ThisMachine().ID(), PeerAddr: n.advertised(n.transport.Addr()),
+		Name: n.Name, Site: n.Site, Room: n.Room, Temporary: n.Temporary, Machine: cores.ThisMachine().ID(), PeerAddr: n.advertised(n.transport.Addr()),
 		GatewayURL: "http://" + n.advertised(n.GatewayListen), ControlURL: "https://" + n.advertised(n.ControlListen), Metrics: metrics,
 	}
 	if n.certificates != nil {

@@ -106,6 +106,12 @@ type Instance interface {
 	PID() int
 }
 
+// A Mortal is an Instance that can say why its process ended unasked.
+type Mortal interface {
+	// Fate is valid once Gone is closed.
+	Fate() string
+}
+
 // A Hurrier is an Instance that can stop without waiting for its requests.
 type Hurrier interface {
 	// Hurry is Stop, but the grace begins once the answers' bodies are closed, if not before. Other open requests may fail.

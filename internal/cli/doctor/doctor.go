@@ -24,6 +24,8 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/runtime/wasm/sandbox"
+	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // A Verdict says how much a finding matters.
@@ -62,7 +64,7 @@ func judge(name string, well bool, otherwise Verdict, found, cure string) Findin
 
 func processor() Finding {
 	v3 := runtime.GOARCH != "amd64" || cpu.X86.HasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasFMA
-	return judge("processor", v3, Failure, fmt.Sprintf("%d cores of %s", runtime.NumCPU(), runtime.GOARCH),
+	return judge("processor", v3, Failure, fmt.Sprintf("%g cores of %s", cores.ThisMachine().Count(), runtime.GOARCH),
 		"compiled functions need the x86-64-v3 instructions (AVX2); in a virtual machine, pass the host's processor through")
 }
 
@@ -95,10 +97,7 @@ func landlock() Finding {
 const gigabyte = 1 << 30
 
 func memory() Finding {
-	_, rest, _ := strings.Cut(setting("/proc/meminfo"), "MemAvailable:")
-	var kilobytes float64
-	fmt.Sscan(rest, &kilobytes) // none is reported as none
-	free := kilobytes * 1024 / gigabyte
+	free := float64(ram.Available()) / gigabyte
 	return judge("memory", free >= 2, Warning, fmt.Sprintf("%.1f GB available", free),
 		"a node holds each function's image, also while it does not run it; set --memory-limit-mb and --standby-mb to fit")
 }

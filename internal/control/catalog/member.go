@@ -27,6 +27,8 @@ type Member struct {
 	Metrics []netip.AddrPort `json:"metrics,omitempty"`
 	// Machine is the same for nodes that share their cores.
 	Machine string `json:"machine,omitempty"`
+	// Temporary says that its disk may go with it. It is given no stored copy, and is a member only while it runs.
+	Temporary bool `json:"temporary,omitempty"`
 	// Draining says that the node is out of service, or was when it stopped.
 	Draining bool `json:"draining,omitempty"`
 	// Fenced says that its rights were reclaimed, and that it has not started since.
@@ -114,8 +116,33 @@ func (c *Catalog) RemoveNode(ctx context.Context, cmd Command, node string) erro
 		if r.get(memberKey(node)) == nil {
 			return nil, fmt.Errorf("node %s: %w", node, ErrNotFound)
 		}
-		return append(c.takeRights(r, node), clientv3.OpDelete(memberKey(node)), clientv3.OpDelete(vouchKey(node))), nil
+		return removal(r, node, c.self.Name), nil
 	}))
+}
+
+// Leave ends this node's own membership, and gives what rights it still has to the first of the heirs that is
+// a member. The node must have no instance left. The catalog is Done afterwards.
+func (c *Catalog) Leave(ctx context.Context, heirs []string) error {
+	keys := rightsKeys(c.self.Name)
+	for _, heir := range heirs {
+		keys = append(keys, memberKey(heir))
+	}
+	_, err := c.update(ctx, keys, func(r *reading) ([]clientv3.Op, error) {
+		at := slices.IndexFunc(heirs, func(heir string) bool { return heir != c.self.Name && r.mayRun(heir) })
+		if at < 0 {
+			return nil, errors.New("no other member could take its rights")
+		}
+		return removal(r, c.self.Name, heirs[at]), nil
+	})
+	if errors.Is(err, ErrRemoved) { // as by a try whose answer was lost
+		return nil
+	}
+	return err
+}
+
+// removal must be guarded by rightsKeys.
+func removal(r *reading, node, heir string) []clientv3.Op {
+	return append(moveRights(r, node, heir), clientv3.OpDelete(memberKey(node)), clientv3.OpDelete(vouchKey(node)))
 }
 
 // nodeChange is a change to a node's service. A restart counts as one too.

@@ -61,7 +61,7 @@ func (c *Catalog) Incarnation(ctx context.Context, node string) (int64, error) {
 	return r.get(holderKey(node)).GetModRevision(), nil
 }
 
-// Reclaim takes over another node's rights, and marks it as fenced. The caller
+// Reclaim takes over another node's rights, and marks it as fenced, or removes it if it is temporary. The caller
 // vouches that the node's machine has been off at some moment since it read the
 // incarnation. If that has changed, the node may be running again, and Reclaim
 // returns ErrConflict.
@@ -71,23 +71,26 @@ func (c *Catalog) Reclaim(ctx context.Context, node string, incarnation int64) e
 		if err != nil || node == c.self.Name || r.get(holderKey(node)).GetModRevision() != incarnation {
 			return nil, fmt.Errorf("node %s: %w", node, ErrConflict)
 		}
+		if member.Temporary {
+			return removal(r, node, c.self.Name), nil
+		}
 		member.Fenced = true
-		return append(c.takeRights(r, node), put(memberKey(node), member)), nil
+		return append(moveRights(r, node, c.self.Name), put(memberKey(node), member)), nil
 	})
 }
 
-// rightsKeys are what takeRights must be guarded by. The node's own Give may only
+// rightsKeys are what moveRights must be guarded by. The node's own Give may only
 // delete parcels, which the guard on a prefix would miss, but it always adds a receipt.
 func rightsKeys(node string) []string {
 	return []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node)}
 }
 
-// takeRights moves a node's rights to this one, and lets no process write in its
+// moveRights gives a node's rights to an heir, and lets no process write in its
 // name until one registers again.
 //
 // It is one transaction for any number of functions. etcd limits the operations at each
 // level of one, so the new parcels go in nested groups.
-func (c *Catalog) takeRights(r *reading, node string) []clientv3.Op {
+func moveRights(r *reading, node, heir string) []clientv3.Op {
 	prefix, holder := rightsPrefix(node), holderKey(node)
 	writes := []clientv3.Op{
 		evict(node), clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
@@ -101,7 +104,7 @@ func (c *Catalog) takeRights(r *reading, node string) []clientv3.Op {
 	}
 	var parcels []clientv3.Op
 	for function, count := range held {
-		parcels = append(parcels, put(parcelKey(c.self.Name, function, newID()), count))
+		parcels = append(parcels, put(parcelKey(heir, function, newID()), count))
 	}
 	for group := range slices.Chunk(parcels, 100) {
 		writes = append(writes, clientv3.OpTxn(nil, group, nil))

@@ -12,8 +12,8 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 )
 
-// ErrOneNode is why a cluster of one node cannot deploy.
-var ErrOneNode = errors.New("a snapshot is published only once it is stored on two nodes, and this cluster has one; " +
+// ErrOneNode is why a cluster with only one node for stored copies cannot deploy.
+var ErrOneNode = errors.New("a snapshot is published only once it is stored on two nodes, and this cluster has one that is not --temporary; " +
 	"add a node, or start a larger cluster with `forktree up --nodes-per-site 2`")
 
 // Deploy starts a function here, stores its snapshot here and on a second node,
@@ -35,7 +35,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact r
 		return catalog.Function{}, err
 	}
 	fn.Concurrency = cmp.Or(fn.Concurrency, fn.DefaultConcurrency())
-	if len(view.Members) < 2 {
+	if len(candidates(view.Members, "", func(catalog.Member) bool { return true })) < 2 {
 		return catalog.Function{}, ErrOneNode
 	}
 	merged, err := old.Merged(fn)

@@ -28,7 +28,7 @@ func laneOf(m snapshot.Manifest) int {
 	return 1 + int(m.ID()[0])%(handOverLanes-1)
 }
 
-var errNoSuccessor = errors.New("fewer than two other nodes are in service")
+var errNoSuccessor = errors.New("fewer than two other nodes are in service and keep stored copies")
 
 // HandOver returns nil once no kept revision needs this node's disk: each that it
 // stores is listed on two other nodes that are in service, and have a sound copy.
@@ -101,7 +101,7 @@ func (p *Publisher) handOver(ctx context.Context, d duty, lane int) error {
 			return nil
 		}
 		staying := slices.DeleteFunc(slices.Clone(revision.Stored), func(node string) bool {
-			if member, ok := view.Member(node); !ok || !inService(member) || node == p.config.Name {
+			if member, ok := view.Member(node); !ok || !keepsCopies(member) || node == p.config.Name {
 				return true
 			}
 			hasCopy, _ := p.probe(ctx, node, d.snapshot)

@@ -130,7 +130,7 @@ func (k *keeper) improve(ctx context.Context, view *catalog.View, revision catal
 	}
 	var err error
 	switch self, _ := view.Member(k.config.Name); {
-	case self.Draining:
+	case self.Draining || self.Temporary:
 		err = k.handOver(ctx, k.duty, laneOf(revision.Snapshot))
 	case InOneSite(view, revision.Stored) && revision.Stored[0] == k.config.Name:
 		err = k.spread(ctx, view, revision)
@@ -183,14 +183,14 @@ func (k *keeper) whileBothSound(ctx context.Context, revision catalog.Revision) 
 	return ctx, cancel
 }
 
-// InOneSite reports whether the nodes share a site, though another has a node in service.
+// InOneSite reports whether the nodes share a site, though another has a node that keeps copies.
 func InOneSite(view *catalog.View, nodes []string) bool {
 	sites := map[string]bool{}
 	for _, node := range nodes {
 		member, _ := view.Member(node)
 		sites[member.Site] = true
 	}
-	return len(sites) == 1 && slices.ContainsFunc(view.Members, func(m catalog.Member) bool { return inService(m) && !sites[m.Site] })
+	return len(sites) == 1 && slices.ContainsFunc(view.Members, func(m catalog.Member) bool { return keepsCopies(m) && !sites[m.Site] })
 }
 
 func (k *keeper) standBy(ctx context.Context, view *catalog.View, revision catalog.Revision) error {

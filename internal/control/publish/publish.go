@@ -6,6 +6,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -14,12 +15,12 @@ import (
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/depot"
-	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/sys/ram"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
 
@@ -136,7 +137,7 @@ func New(config Config) *Publisher {
 		config.Now = time.Now
 	}
 	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), republishing: make(chan struct{}, republishesAtOnce)}
-	p.warmUps.available, p.failures.last = reserve.Available, map[string]string{}
+	p.warmUps.available, p.failures.last = ram.Available, map[string]string{}
 	p.inventories.ask, p.inventories.nodes = p.askInventory, map[string]*inventoryState{}
 	p.inventories.shrank = make(chan struct{}, 1)
 	p.probeDisk = p.syncScratch
@@ -171,6 +172,9 @@ func (p *Publisher) Run(ctx context.Context) {
 // Store returns once this node has a verified copy synced to disk, fetched
 // from sources if need be. The copy is safe from collection for a good while.
 func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []string) error {
+	if self, _ := p.config.Catalog.View().Member(p.config.Name); self.Temporary { // which a node of 0.3 cannot know
+		return errors.New("a temporary node takes no stored copy")
+	}
 	if referred(slices.Values(p.config.Catalog.View().Owners(m.ID())))[m.ID()] {
 		p.config.Step(StepMoving)
 	}

@@ -119,7 +119,7 @@ func (p *Publisher) repair(ctx context.Context) {
 type round struct {
 	*Publisher
 	now         time.Time
-	draining    bool
+	shedding    bool // this node is to keep no copy
 	standbyGap  time.Duration
 	serving     map[string]bool          // the members that are not fenced
 	watchedEach map[string]time.Duration // how often each node is asked for its inventory
@@ -130,7 +130,7 @@ func newRound(p *Publisher, view *catalog.View) *round {
 	r.serving, r.watchedEach = map[string]bool{}, map[string]time.Duration{}
 	for _, m := range view.Members {
 		r.serving[m.Name] = !m.Fenced
-		r.draining = r.draining || m.Name == p.config.Name && m.Draining
+		r.shedding = r.shedding || m.Name == p.config.Name && (m.Draining || m.Temporary)
 	}
 	return r
 }
@@ -176,5 +176,5 @@ func (r *round) settled(k *keeper, l listing) bool {
 	if !slices.Contains(l.stored, self) {
 		return !r.config.Depot.Stores(l.snapshot) || r.inventories.latest(self).copies[l.snapshot]
 	}
-	return len(l.stored) >= 2 && r.now.Before(k.nextVerify) && !r.draining && (!l.oneSite || l.stored[0] != self)
+	return len(l.stored) >= 2 && r.now.Before(k.nextVerify) && !r.shedding && (!l.oneSite || l.stored[0] != self)
 }

@@ -27,7 +27,7 @@ const (
 
 // candidates lists the nodes in the order in which to offer them a copy that is to stand
 // beside the named node's: those of other sites first, then those preferred, and
-// otherwise at random. It leaves out that node, and those that eligible turns down.
+// otherwise at random. It leaves out that node, temporary ones, and those that eligible turns down.
 func candidates(members []catalog.Member, beside string, eligible func(catalog.Member) bool, prefer ...string) []string {
 	var site string
 	for _, member := range members {
@@ -38,7 +38,7 @@ func candidates(members []catalog.Member, beside string, eligible func(catalog.M
 	var far, near []string
 	for _, i := range rand.Perm(len(members)) {
 		switch member := members[i]; {
-		case member.Name == beside || !eligible(member):
+		case member.Name == beside || member.Temporary || !eligible(member):
 		case member.Site != site:
 			far = append(far, member.Name)
 		default:
@@ -59,17 +59,22 @@ func candidates(members []catalog.Member, beside string, eligible func(catalog.M
 
 func inService(m catalog.Member) bool { return !m.Draining && !m.Fenced }
 
+// keepsCopies is true of a node on which a stored copy can stay.
+func keepsCopies(m catalog.Member) bool { return inService(m) && !m.Temporary }
+
 // A prelude, which may be nil, runs before a node is asked to store a copy. Its context ends once that node is not needed.
 type prelude func(ctx context.Context, node string)
 
 // storeTwice makes sure of a snapshot that this node stores on two nodes, and names
-// them. One is this node if it is in service. Nodes that are out of service may be
-// about to go for good, so they count only for want of others.
+// them. One is this node if it keeps copies. Nodes that are out of service may be
+// about to go for good, so they count only for want of others. Temporary ones never do.
 func (p *Publisher) storeTwice(ctx context.Context, m snapshot.Manifest, ahead prelude, prefer ...string) ([]string, error) {
 	view, first := p.config.Catalog.View(), p.config.Name
-	if self, _ := view.Member(first); self.Draining {
+	if self, _ := view.Member(first); self.Draining || self.Temporary {
 		if other, err := p.storeOnOne(ctx, m, candidates(view.Members, "", inService, prefer...), ahead); err == nil {
 			first = other
+		} else if self.Temporary {
+			return nil, err
 		}
 	}
 	second, err := p.storeOnOne(ctx, m, slices.Concat(

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/forktree/forktree/internal/memory/image"
-	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // standbySurplusShare bounds the pages that a standby copy may hold for nothing, as
@@ -102,7 +102,7 @@ func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []
 		need += max(0, blank.Floor()-m.MemoryBytes)
 	} else if o.standby {
 		// As with the blank, the machine must keep as much again.
-		if spare := reserve.Available(); spare < 2*need {
+		if spare := ram.Available(); spare < 2*need {
 			return nil, evicted, fmt.Errorf("%w: it needs %d MB, and the machine has only %d MB free", ErrNoMemory, need/1e6, spare/1e6)
 		}
 		blank, _ = image.NewBlank(image.Size{Memory: m.MemoryBytes}) // for huge pages; a sparse image will do

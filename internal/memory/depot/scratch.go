@@ -8,11 +8,11 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/link"
-	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // A scratch image holds a patch or its base for a few seconds. No clone starts from it. It
@@ -29,7 +29,7 @@ const (
 func (d *Depot) newScratchLocked(m snapshot.Manifest) (*image.Image, error) {
 	need := image.Footprint(m)
 	free, _ := d.memoryLocked()
-	if free = min(free, reserve.Available()/2); free < need {
+	if free = min(free, ram.Available()/2); free < need {
 		return nil, errNoMemory(need, free)
 	}
 	img, err := image.New(m)

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 const (
@@ -173,7 +173,7 @@ func (d *Depot) expire() {
 		}
 		var evicted []eviction
 		// The kernel cannot take an image back by itself.
-		if leastWanted != nil && reserve.Available() < leastWanted.footprint()/2 {
+		if leastWanted != nil && ram.Available() < leastWanted.footprint()/2 {
 			evicted = append(evicted, d.evictLocked(leastWanted, "the machine is short of memory"))
 		}
 		d.tidyAndUnlock()

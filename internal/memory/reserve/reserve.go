@@ -16,6 +16,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 const (
@@ -185,7 +186,7 @@ func (r *Reserve) run(ctx context.Context) {
 
 // step moves a little towards the target, and says whether and when to go on.
 func (r *Reserve) step() (wait time.Duration, more bool) {
-	spare := Available()
+	spare := ram.Available()
 	r.blankMu.Lock()
 	defer r.blankMu.Unlock()
 	r.fit()

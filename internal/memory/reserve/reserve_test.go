@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/sys/ram"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -38,7 +39,7 @@ func TestBlankGoesOnlyToAnImageThatSuitsIt(t *testing.T) {
 func TestNothingIsKeptThatTheMachineCannotSpare(t *testing.T) {
 	r := New(t.Context(), slog.Default())
 	settled(t, r, image.Size{Memory: 4 << 20})
-	if held := settled(t, r, image.Size{Memory: Available()}); held != 0 {
+	if held := settled(t, r, image.Size{Memory: ram.Available()}); held != 0 {
 		t.Errorf("it holds %d bytes", held)
 	}
 }

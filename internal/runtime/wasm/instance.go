@@ -246,6 +246,8 @@ func (in *instance) causeOfDeath() error {
 	return errors.New(in.exit)
 }
 
+func (in *instance) Fate() string { return "its process ended: " + in.causeOfDeath().Error() }
+
 // A death is the outcome of an exchange that killed the process, and its cause.
 type death struct{ outcome, cause error }
 

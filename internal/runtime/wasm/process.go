@@ -14,6 +14,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/output"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // workerEnv is all that a worker inherits. The second processor is for
@@ -62,6 +63,9 @@ func (r *wasmRuntime) spawn() (*process, error) {
 		_ = cmd.Wait() // a worker never ends well
 		p.output.End()
 		p.exit = cmd.ProcessState.String()
+		if status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signal() == syscall.SIGKILL && p.ctx.Err() == nil && ram.ClaimKill() {
+			p.kill(ram.ErrRanOut)
+		}
 		p.kill(nil)
 		close(p.gone)
 	}()

@@ -232,6 +232,9 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 		case <-process.Retiring():
 			p.replace(in)
 		case <-process.Gone():
+			if mortal, ok := process.(runtime.Mortal); ok {
+				p.kill(in, mortal.Fate())
+			}
 		}
 	}
 	<-process.Gone()

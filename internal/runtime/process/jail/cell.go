@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,13 +20,14 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // A cell's cgroup also holds its warden and CRIU, and so allows this much more than
 // the server may have. The warden enforces the exact limits, but only now and then.
 const spareTasks, spareBytes = 32, 64 << 20
 
-var errOutOfMemory = errors.New("the kernel killed a process of the server's for want of memory; raise memory_limit_mb in the manifest")
+var errOutOfMemory = errors.New("the kernel killed a process of the server's for want of memory; raise memory_limit_mb in the manifest, unless it was the node's memory that ran out")
 
 // A Cell is a warden and the processes under it. It stays in the node's process
 // group, and dies with the node.
@@ -125,7 +127,7 @@ func (j *Jail) launch() (_ *Cell, err error) {
 	c.network, err = os.Open(c.proc("ns/net"))
 	go c.follow(replies)
 	if err == nil {
-		err = c.InNetwork(func() error { return errors.Join(raiseLoopback(), addRoute(Peer), skipTimeWait()) })
+		err = c.InNetwork(func() error { return errors.Join(raiseLoopback(), addRoute(Peer), j.skipTimeWait()) })
 	}
 	if err != nil {
 		c.Close()
@@ -140,7 +142,9 @@ func (c *Cell) follow(replies io.Reader) {
 		if in.Decode(&reply) != nil {
 			break
 		}
-		if reply.Last {
+		if reply.Last && c.group == nil && strings.HasSuffix(reply.Error, "SIGKILL") && ram.ClaimKill() {
+			c.Kill(ram.ErrRanOut)
+		} else if reply.Last {
 			c.Kill(cmp.Or(c.OutOfMemory(), errors.New(reply.Error)))
 		} else if reply.Routine {
 			select {
