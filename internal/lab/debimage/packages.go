@@ -23,7 +23,7 @@ var leftOut = regexp.MustCompile(`^/(usr/(share/(doc|man|info|locale)|include|li
 
 // Packages returns a layer with the files of installed packages, and of all that they depend on.
 func Packages(names ...string) (v1.Layer, error) {
-	all, err := withDependencies(names)
+	all, err := WithDependencies(names)
 	if err != nil {
 		return nil, err
 	}
@@ -92,13 +92,14 @@ func PackageOf(program string) (string, error) {
 
 // Installed reports whether this machine has the packages.
 func Installed(names ...string) bool {
-	_, err := withDependencies(names)
+	_, err := WithDependencies(names)
 	return err == nil
 }
 
 var packageName = regexp.MustCompile(`^[a-z0-9.+-]+`)
 
-func withDependencies(names []string) ([]string, error) {
+// WithDependencies lists installed packages, and all that they depend on.
+func WithDependencies(names []string) ([]string, error) {
 	table, err := exec.Command("dpkg-query", "--show", "--showformat", "${db:Status-Status}\t${Package}\t${Provides}\t${Pre-Depends},${Depends}\n").Output()
 	if err != nil {
 		return nil, fmt.Errorf("asking dpkg for the installed packages: %w", err)

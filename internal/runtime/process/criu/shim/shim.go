@@ -7,6 +7,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 
@@ -18,13 +19,24 @@ import (
 //go:embed shim.c.txt
 var source []byte
 
-// Build compiles the library with this machine's C compiler. It needs root, and no room on any disk.
+// Prebuilt is where forktree's container image, which has no compiler, keeps the library of this very source.
+var Prebuilt = fmt.Sprintf("/usr/lib/forktree/criu-shim-%08x.so", crc32.ChecksumIEEE(source))
+
+// Build returns Prebuilt, or else compiles the library. That needs root, and no room on any disk.
 func Build(ctx context.Context) ([]byte, error) {
+	if library, err := os.ReadFile(Prebuilt); err == nil {
+		return library, nil
+	}
 	scratch, err := memoryFolder()
 	if err != nil {
 		return nil, fmt.Errorf("make a folder in memory: %w", err)
 	}
 	defer scratch.Close()
+	return Compile(ctx, scratch)
+}
+
+// Compile makes the library with this machine's C compiler, in a folder.
+func Compile(ctx context.Context, scratch *os.File) ([]byte, error) {
 	const inherited = "/proc/self/fd/3"
 	cmd := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-O1", "-Wl,-z,now", "-o", inherited+"/shim.so", "-x", "c", "-", "-ldl")
 	cmd.Stdin, cmd.ExtraFiles, cmd.Env = bytes.NewReader(source), []*os.File{scratch}, append(os.Environ(), "TMPDIR="+inherited)
