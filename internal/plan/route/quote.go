@@ -86,9 +86,20 @@ func (r *Router) refused(now time.Duration, from queue) {
 	q.window.refused(now, len(q.due))
 }
 
+// standingDrain is how many times slower than an abandoned queue a standing one is taken to drain.
+// It is not endless, so that a node that has come free is found again.
+const standingDrain = 8
+
 // estimate is the quoted wait, less what has drained since, plus what this node
 // has sent since. A node that has gone silent thus gets dearer with each request.
 // Slow requests add no more than others, as they may well have a lane each.
-func (q *quote) estimate(now, service time.Duration) time.Duration {
-	return max(0, q.wait-(now-q.at)) + time.Duration(min(q.sentSince, len(q.due)))*min(service/4, maxPatience)
+//
+// fullFor is this node's, as in Prospect. Its peers have buyers too, so a wait that has lasted here has probably lasted there.
+func (q *quote) estimate(now, service, fullFor time.Duration) time.Duration {
+	age := now - q.at
+	left := max(0, q.wait-age)
+	if !q.vacant {
+		left = max(left, min(q.wait, fullFor)-age/standingDrain)
+	}
+	return left + time.Duration(min(q.sentSince, len(q.due)))*min(service/4, maxPatience)
 }

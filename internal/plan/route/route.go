@@ -100,6 +100,9 @@ func New(self string, rank int, random *rand.Rand, usable func(node string) bool
 // Short of that it waits as long as it will run: a hop costs both nodes CPU.
 const maxPatience = 5 * time.Millisecond
 
+// hopGain is how many times shorter a wait must be for a request to leave a node that has all the instances it can.
+const hopGain = 3
+
 func (q *Question) patience() time.Duration { return min(q.Service, maxPatience) }
 
 // A ballot is one request's search for the cheapest place that it can afford.
@@ -141,6 +144,10 @@ func (b *ballot) considerHere() {
 		return
 	}
 	b.best, b.cost = Choice{Verdict: Queue}, b.Wait+b.Doubt
+	// Where no instance can be added, a hop from one queue to another brings no further answer, and its CPU costs some.
+	if b.FullFor > 0 && !b.Standing {
+		b.cost -= b.Wait - b.Wait/hopGain
+	}
 	if !b.Stranded { // slow requests raise the toll, though their hops cost no more than others
 		b.cost -= b.patience()/2 + b.toll.at(b.now)
 	}
@@ -202,7 +209,7 @@ func (b *ballot) consider(c Choice, handicap time.Duration) {
 			b.untried = true
 			return
 		}
-		wait, lag = known.estimate(b.now, b.Service), known.lag
+		wait, lag = known.estimate(b.now, b.Service, b.FullFor), known.lag
 		if known.unproven && !c.Remote {
 			handicap += min(pool.FirstAnswersWait(len(known.due), b.now-known.owedSince), maxQuote)
 		}
