@@ -100,6 +100,7 @@ type Function struct {
 	Scheduled  int           // instances that the windows of the next day ask for
 	EverySite  bool          // each site keeps a copy of the image
 	Idle       time.Duration // without requests, before a site's last instance goes
+	Deadline   time.Duration
 }
 
 // Transfer is a rough time for one image on one link. It only weighs an extra

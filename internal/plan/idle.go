@@ -55,6 +55,7 @@ func (r *NodeReport) IsNews(was *NodeReport) bool {
 			r.Ceiling = nil
 		}
 		r.Limit, r.Capacity, r.Usage = min(r.Limit, r.Ready), min(r.Capacity, r.Ready), pool.Usage{}
+		r.Flow = pool.Flow{}
 	})
 }
 
@@ -66,7 +67,7 @@ func (s *SiteSummary) IsNews(was *SiteSummary) bool {
 	return isNews(was, s, func(s *SiteSummary) {
 		s.Room, s.Limit, s.Useful, s.Spendable, s.Users, s.LargestRoom, s.Unused = min(s.Room, 1), 0, 0, 0, 0, 0, 0
 		s.Covered, s.CoveredNow, s.Capacity, s.Lookahead, s.Contested = 0, 0, 0, 0, 0
-		s.Holders, s.Doors, s.Short, s.Vacant = nil, nil, nil, false
+		s.Holders, s.Doors, s.Short, s.Vacant, s.Flow = nil, nil, nil, false, pool.Flow{}
 	})
 }
 

@@ -129,6 +129,7 @@ type Local struct {
 	Lost     bool `cbor:",omitempty"` // see route.Router.Lost
 
 	Usage     pool.Usage    `cbor:",omitzero"`
+	Flow      pool.Flow     `cbor:",omitzero"`
 	Service   time.Duration // 0 if unknown
 	StartTime time.Duration
 	// NextReady is how soon the first of the instances that are starting should be ready, if starts are slow.
@@ -225,6 +226,9 @@ type Outlook struct {
 	// Busy is the whole instances that the requests would keep busy, as far as cores allow, and 1 at least if there are any.
 	// It stays above Running while the instances are too few on average: see demand.Backlog.
 	Busy int `cbor:",omitempty"`
+	// LanesEach is the requests that each instance may run at once, on average, while more would get no more answers. It is 0
+	// otherwise. See demand.Saturation.
+	LanesEach float64 `cbor:",omitempty"`
 	// Bare are the sites with no image, and none on its way, of a function that asks for one in each.
 	Bare int `cbor:",omitempty"`
 	// Awaiting says that other rights went out of reach so lately that they may
@@ -304,7 +308,8 @@ type SiteSummary struct {
 	// Own is the busy instances that its own clients need, whatever its room. It is given only where starts or requests are slow.
 	Own float64 `cbor:",omitempty"`
 
-	Claimed float64 `cbor:",omitempty"` // as in Local
+	Claimed float64   `cbor:",omitempty"` // as in Local
+	Flow    pool.Flow `cbor:",omitzero"`
 
 	// Instances.
 	Want, Ready, Live int

@@ -194,6 +194,9 @@ func (l *lane) serviceTime() time.Duration {
 	if d.fn.Payment > 0 && l.job != nil {
 		took += d.fn.PaymentTime(d.random.NormFloat64()) + l.outboundTime()
 	}
+	if d.askHost != nil && l.job != nil {
+		took += d.askHost(l)
+	}
 	return took
 }
 
@@ -212,6 +215,9 @@ func (l *lane) finish() {
 	}
 	if v != nil {
 		d.core.Answered(v.request, took, l.beganWhole)
+		if outcome == answered {
+			d.core.Succeeded(took)
+		}
 		d.core.Finish(v.request, took)
 		if l.image.whole && l.image.feeding > 0 {
 			l.image.learn()

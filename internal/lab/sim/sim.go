@@ -81,6 +81,7 @@ type world struct {
 	clientOf     func(scenario.Arrival) fair.Client    // if set, tells buyers apart; those of a bench run have one address
 	overseeEnd   func(*buyer, result)                  // if set, sees every buyer as it is scored
 	startHangs   func(*deployment) bool                // if set, says which starts never end
+	askHost      func(*lane) time.Duration             // if set, is how long a request waits for a host that all instances share
 	overseeFence func(victim *machine)                 // if set, sees every fencing command start
 
 	releasesAtOnce bool // as when the nodes that copy do not answer the publisher

@@ -32,9 +32,10 @@ type function struct {
 
 	rightsSufficedAt time.Duration // see planOverflow
 
-	visits  plan.Visits
-	backlog demand.Backlog
-	levels  map[string]demand.Level // by site; see measureLoads
+	visits     plan.Visits
+	backlog    demand.Backlog
+	saturation demand.Saturation
+	levels     map[string]demand.Level // by site; see measureLoads
 
 	retriedAt time.Duration // see planRetry
 
@@ -161,6 +162,7 @@ func (c *census) decide(plans [][]plan.SitePlan, loans map[string]loan) {
 	}
 	c.outlook.Busy = max(c.backlog.Busy(c.Now, served, c.outlook.Running(), c.outlook.Service), btoi(served > 0))
 	c.outlook.FleetWanted = max(c.fn.Floor(hold), c.fn.Staged, int(math.Ceil(demand.Staff(busy))))
+	limit := c.findLimit()
 	for _, s := range c.counted {
 		s.plan = plan.SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
 	}
@@ -181,6 +183,7 @@ func (c *census) decide(plans [][]plan.SitePlan, loans map[string]loan) {
 	c.planRetry()
 	c.measureLoads()
 	c.planMost()
+	c.shareLimit(limit.Instances)
 	c.planDebts()
 	c.moveRights(hold)
 	for _, s := range c.counted {

@@ -34,7 +34,7 @@ func (p *Pool) Prospect(client fair.Client, rank chain.Rank, exempt bool) (o rou
 	o.Wait, o.Service = p.outlook(state)
 	o.Standing, o.Stranded, o.Grows = p.Sizer.Standing(state), p.Sizer.Stranded(state), p.Sizer.Grows(state)
 	o.Doubt, o.Deadline, o.FullFor = p.Sizer.Doubt(state), p.Sizer.Deadline, p.fullFor(state, o.Wait)
-	o.AtLimit = p.ready >= state.Limit
+	o.AtLimit = p.ready >= state.Limit || state.Window > 0
 	q := fair.Queue{Lanes: p.Sizer.Shareable(state, p.Startable)}
 	if p.ready > 0 && o.Wait < pool.Never && !o.Grows {
 		q.Wait = o.Wait

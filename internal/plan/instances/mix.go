@@ -89,13 +89,6 @@ func (p *Pool) reconcileMix(want int) {
 	if p.source != nil && !p.host.Closed() {
 		p.changeMix(want)
 	}
-	for p.queue.Len() > 0 && p.mayKeepAll() {
-		in := p.TakeIdle()
-		if in == nil {
-			break
-		}
-		p.grant(in)
-	}
 }
 
 func (p *Pool) changeMix(want int) {
@@ -237,7 +230,7 @@ func (p *Pool) noteMain() {
 // TakeIdle returns an instance for one request, or nil.
 func (p *Pool) TakeIdle() *Instance {
 	at := p.nextIdle()
-	if at < 0 {
+	if at < 0 || p.windowFull() {
 		return nil
 	}
 	in := p.idle[at]

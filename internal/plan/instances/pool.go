@@ -91,6 +91,7 @@ type Pool struct {
 	lined   int       // requests that wait at a busy instance
 	running []running // oldest first
 	shares  fair.Shares
+	flow    pool.FlowMeter
 	alarmed bool
 	calmAt  time.Duration // when a request last had no wait here, or found no instance
 
@@ -176,7 +177,7 @@ func (p *Pool) mayKeepAll() bool { return p.ready <= p.room.Limit(p.Purse.Usable
 // State is what the sizer goes by.
 func (p *Pool) State() pool.State {
 	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.Queued(), Allowed: p.Allowed()}
-	s.Lanes = p.lanes()
+	s.Lanes, s.Window = p.lanes(), p.window()
 	s.Long = max(p.shares.Long()/s.Lanes, p.blocked)
 	s.Crowded = p.crowded()
 	s.Mixed = p.Sizer.Keep > 0 && p.Mixed()
@@ -186,7 +187,7 @@ func (p *Pool) State() pool.State {
 	if first := p.queue.Front(); first != nil {
 		s.Oldest = p.host.Now() - max(first.Value.(*Waiter).since, p.firstAt)
 	}
-	if p.split() && p.nextIdle() < 0 {
+	if p.split() && p.nextIdle() < 0 || p.windowFull() {
 		s.Idle = 0
 	}
 	if p.Sizer.QueuesInside(s) && len(p.running) > 0 {
@@ -214,6 +215,7 @@ func (p *Pool) lanes() int {
 // Reconcile forks or retires towards the wanted count.
 func (p *Pool) Reconcile() {
 	defer p.host.TendSpare()
+	defer p.serveQueue()
 	p.superviseStarts()
 	want := p.Sizer.Want(p.host.Now(), p.State())
 	defer p.hurryStreams(want)

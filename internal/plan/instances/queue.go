@@ -127,7 +127,7 @@ func (p *Pool) Release(in *Instance) {
 func (p *Pool) Offer(in *Instance) {
 	if in.Retired == "" && in.workers == WorkerFree {
 		p.grantClaims(in)
-		for in.Busy < in.Lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split() {
+		for in.Busy < in.Lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split() && p.window() == 0 {
 			in.Busy++
 			p.grant(in)
 		}
@@ -150,7 +150,7 @@ func (p *Pool) Offer(in *Instance) {
 // mayLineUp says whether a busy instance is to be given its next request now.
 func (p *Pool) mayLineUp(in *Instance) bool {
 	return p.queue.Len() > 0 && len(in.claims) == 0 && in.Process.TakesNext() &&
-		p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed()
+		p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed() && p.window() == 0
 }
 
 func (p *Pool) setAlarm() {

@@ -44,6 +44,9 @@ func (p *Pool) Answered(request *fair.Request, took time.Duration, wholeImage bo
 	}
 }
 
+// Succeeded follows Answered, unless the answer was a failure or a refusal.
+func (p *Pool) Succeeded(took time.Duration) { p.flow.Answered(took) }
+
 // Finish ends a running request, which has had its lane for that long. The caller must Release the lane, or hand it on.
 func (p *Pool) Finish(request *fair.Request, took time.Duration) {
 	at := p.findRunning(request)
@@ -73,6 +76,7 @@ func (p *Pool) olderThan(age time.Duration) (count int, longest time.Duration) {
 func (p *Pool) Computed(elapsed, used time.Duration) {
 	held, _ := p.olderThan(p.Sizer.HeldAfter())
 	p.Sizer.Computed(elapsed, used, p.State(), held)
+	p.flow.Measure(elapsed, p.lanesInUse())
 }
 
 // Describe returns the pool's part of what its node reports to the planner.
@@ -82,7 +86,7 @@ func (p *Pool) Describe() plan.Local {
 		Serving: p.source != nil, Slow: p.source != nil && !p.source.Whole,
 		Ready: p.ready, Outgoing: p.remixer.Outgoing(), Live: len(p.all),
 		Rights: p.Purse.Held(), Leaving: p.Purse.Held() - p.Purse.Usable(), Limit: state.Allowed, Capacity: sizer.Capacity(state),
-		Speed: sizer.Speed(), Service: sizer.Service(), StartTime: sizer.StartTime(), Usage: sizer.Usage(),
+		Speed: sizer.Speed(), Service: sizer.Service(), StartTime: sizer.StartTime(), Usage: sizer.Usage(), Flow: p.flow.Flow(),
 	}
 	local.Overdue, local.Stalled = p.doubtfulStarts(), p.overdue > 0 || p.host.Now() < p.stalledUntil
 	held, _ := p.olderThan(sizer.HeldAfter())
@@ -114,6 +118,9 @@ func (p *Pool) Describe() plan.Local {
 	if len(p.idle) > 0 && sizer.Wait(state) == 0 && !p.canaryAlone() {
 		for _, in := range p.idle {
 			local.Free += in.Lanes - in.Busy
+		}
+		if state.Window > 0 {
+			local.Free = min(local.Free, state.Window-p.lanesInUse())
 		}
 	}
 	if p.starting > 0 && sizer.StartTime() >= pool.SlowStart {

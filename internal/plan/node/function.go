@@ -147,7 +147,7 @@ func (f *Function) replan() {
 	f.planned = []*plan.Function{{
 		Name: f.name, Snapshot: r.Main.Snapshot, Publishers: r.Main.StoredOn,
 		ImageBytes: r.Main.ImageBytes, WireBytes: r.Main.WireBytes, FileBytes: r.Main.FileBytes,
-		Quota: r.Quota, Minted: r.Minted, Idle: r.Idle, EverySite: r.EverySite, Priority: r.Priority, Calls: r.Calls,
+		Quota: r.Quota, Minted: r.Minted, Idle: r.Idle, Deadline: r.Deadline, EverySite: r.EverySite, Priority: r.Priority, Calls: r.Calls,
 		Min: max(f.minimum, f.scheduled.Min), Staged: f.scheduled.Staged, Due: f.scheduled.Due, Scheduled: f.scheduled.Coming,
 	}}
 	if c := r.Canary; c != nil {

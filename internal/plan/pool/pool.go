@@ -27,6 +27,8 @@ type State struct {
 	Queued                int
 	// Lanes is how many requests an instance takes at once; 0 means 1.
 	Lanes int
+	// Window is the most requests that may run at once; 0 is as many as there are lanes. Nothing is Idle while so many do.
+	Window int
 	// Overdue is the requests that have run for longer than Sizer.OverdueAfter, and Longest is the age
 	// of the oldest. They matter only while nothing is Idle.
 	Overdue int
@@ -259,6 +261,9 @@ func (s *Sizer) Wait(state State) time.Duration {
 	}
 	if state.Idle > 0 {
 		return s.Stall + max(s.waitInside(state), s.waitForPlace(state))
+	}
+	if state.Window > 0 && state.Window <= state.Ready*state.lanes() {
+		return max(time.Duration(state.Queued+1)*s.Duration()/time.Duration(state.Window), state.Oldest) + s.Stall
 	}
 	work := time.Duration(state.Queued+1) * (s.Pace() + s.Stall)
 	wait := Never

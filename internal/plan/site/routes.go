@@ -71,6 +71,9 @@ func (s *survey) commonRoutes() (_ *route.Table, places []uint32) {
 			places = append(places, n.place())
 		}
 	}
+	if s.plan.Outlook.LanesEach > 0 {
+		t.Startable = 0
+	}
 	if len(s.fn.Calls) > 0 { // sites that are all near their limit would swap requests, which have little time to spare
 		excess = min(excess, plannedExport(t.Sites))
 	}
@@ -98,7 +101,7 @@ func (n *surveyed) heldBySlowRequests() bool {
 // For slow requests, one that another site starts will do.
 func (s *survey) nextInstance() (next time.Duration) {
 	o, room := s.plan.Outlook, s.total(func(n *surveyed) int { return max(0, n.room-n.Ready) })
-	if s.policy.Automatic() && !s.coresFull && (room > 0 || s.claimed > 0 && o.Running() < o.FleetRoom) && o.Running() < o.FleetHeld {
+	if s.policy.Automatic() && !s.coresFull && o.LanesEach == 0 && (room > 0 || s.claimed > 0 && o.Running() < o.FleetRoom) && o.Running() < o.FleetHeld {
 		next = tuning.ReactionTime + s.startTime
 	}
 	for _, n := range s.members {

@@ -304,7 +304,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Leaving, sum.Overdue = sum.Leaving+n.Leaving, sum.Overdue+n.Overdue
 		sum.CoveredNow += s.counted(n) * btoi(n.fast())
 		sum.Contested += max(0, n.room-max(n.vacant, n.allotment.Room))
-		sum.Starting += n.starting()
+		sum.Starting, sum.Flow = sum.Starting+n.starting(), sum.Flow.Add(n.Flow)
 		sum.Canaries += max(0, n.lasting()-(n.Ready-n.Canaries))
 		sum.Departing += max(0, min(n.Live, n.Rights)-n.room)
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -68,6 +69,7 @@ type visit struct {
 	joined     *fair.Request
 	began      time.Time
 	wholeImage bool
+	status     int // of its answer, once that has begun
 }
 
 // Exchange gives the request to the first instance that is free, if there is one before startBy, and appends the answer's
@@ -80,7 +82,7 @@ func (p *Pool) Exchange(
 	if err != nil {
 		return Answer{}, err
 	}
-	v := visit{in, client, joined, time.Now(), poll.Closed(in.whole)}
+	v := visit{on: in, client: client, joined: joined, began: time.Now(), wholeImage: poll.Closed(in.whole)}
 	var s *stream
 	if request.Body != nil && request.Upgrade == "" {
 		s = &stream{visit: v, pool: p}
@@ -108,6 +110,9 @@ func (p *Pool) Exchange(
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	in.slow = occupied || answer.Body != nil
+	if v.status = abi.StatusOf(answer.Head[min(len(dst), len(answer.Head)):]); s != nil {
+		s.status = v.status
+	}
 	switch {
 	case answer.Body != nil:
 		answer.Body = s.answered(answer, took)
@@ -151,6 +156,9 @@ func (p *Pool) judge(in *instance, err error) {
 // learnFrom tells the sizer how long a request took to be answered, with mu held.
 func (p *Pool) learnFrom(v *visit, took time.Duration) {
 	p.rules.Answered(v.joined, took, v.wholeImage)
+	if v.status < http.StatusInternalServerError && v.status != http.StatusTooManyRequests {
+		p.rules.Succeeded(took)
+	}
 	v.on.unseen++
 }
 
