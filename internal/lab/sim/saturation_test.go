@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -14,11 +13,11 @@ import (
 
 const backendScenario = `
 name: backend
-seed: %d
+seed: 1
 fleet: {sites: %s, site_rtt_ms: [15, 55], instances_per_node: 16}
 functions:
   - {name: checkout, heap_mb: 12, service_ms: 1, quota: %d, concurrency: %d, start: {instances: 2, where: spread},
-     traffic: {rps: [[0, %d], [2, %[5]d], [5, %d], [30, %[6]d]]}}
+     traffic: {rps: [[0, %d], [2, %[4]d], [5, %d], [30, %[5]d]]}}
 deadline_ms: %d
 score: [2, 30]
 `
@@ -60,32 +59,37 @@ func during(now, quick, slow time.Duration) time.Duration {
 type backendSale struct {
 	sites                        string
 	quota, lanes, peak, deadline int
-	backend                      func() backend
+	backend                      backend
 }
 
-// A backendOutcome has the timely answers by the second in which their buyers came.
+// A backendOutcome counts buyers by the second in which they came.
 type backendOutcome struct {
 	good, offered [30]int
 	limitedFor    time.Duration
-	mostInstances int
+	lastInstances int
 }
 
-func (o *backendOutcome) share(from, to, of int) float64 {
-	good := 0
-	for _, count := range o.good[from:to] {
-		good += count
+// require checks the timely answers of a spell, against those that the backend and the quota can give each second.
+func (o *backendOutcome) require(t *testing.T, from, to, possible int, share float64) {
+	t.Helper()
+	good, most := 0, 0
+	for second := from; second < to; second++ {
+		good, most = good+o.good[second], most+min(o.offered[second], possible)
 	}
-	return float64(good) / float64(of*(to-from))
+	if float64(good) < share*float64(most) {
+		t.Errorf("from %d s to %d s, %d answers were in time, of a possible %d: %v", from, to, good, most, o.good)
+	}
 }
 
-func (s backendSale) play(t *testing.T, seed int) *backendOutcome {
-	parsed, err := scenario.Parse("backend.yaml", fmt.Appendf(nil, backendScenario, seed, s.sites, s.quota, s.lanes, s.peak/20, s.peak, s.deadline))
+func (s backendSale) play(t *testing.T) *backendOutcome {
+	t.Parallel()
+	parsed, err := scenario.Parse("backend.yaml", fmt.Appendf(nil, backendScenario, s.sites, s.quota, s.lanes, s.peak/20, s.peak, s.deadline))
 	if err != nil {
 		t.Fatal(err)
 	}
 	w, o := newWorld(Options{Scenario: parsed, Policy: policy.All()[0], Standby: policy.StandbyOn, Costs: FleetCosts()}), &backendOutcome{}
-	ask, luck := s.backend(), parsed.Rand("backend")
-	w.askHost = func(*lane) time.Duration { return ask(w.now-w.zero, luck) }
+	luck := parsed.Rand("backend")
+	w.askHost = func(*lane) time.Duration { return s.backend(w.now-w.zero, luck) }
 	w.overseeEnd = func(b *buyer, r result) {
 		o.offered[b.Due/time.Second]++
 		if r == answered {
@@ -93,8 +97,8 @@ func (s backendSale) play(t *testing.T, seed int) *backendOutcome {
 		}
 	}
 	w.every(10*ms, nil, func() bool {
-		if w.now > w.zero {
-			o.mostInstances = max(o.mostInstances, w.functions[0].live)
+		if w.now > w.zero && w.now < w.zero+parsed.Duration() {
+			o.lastInstances = w.functions[0].live
 			if w.machines[0].node.deployments[0].core.Fleet.LanesEach > 0 {
 				o.limitedFor += 10 * ms
 			}
@@ -110,51 +114,78 @@ func (s backendSale) play(t *testing.T, seed int) *backendOutcome {
 	return o
 }
 
-func TestExplore(t *testing.T) {
-	fixed := func(size int, each time.Duration) func() backend {
-		return func() backend { return pooled(size, func(time.Duration, int) time.Duration { return each }) }
-	}
-	collapses := func() backend {
-		return pooled(10, func(_ time.Duration, open int) time.Duration { return 20*ms + time.Duration(max(0, open-10))*ms/5 })
-	}
-	recovers := func() backend {
-		return pooled(20, func(now time.Duration, _ int) time.Duration { return during(now, 5*ms, 40*ms) })
-	}
-	step := func(q, s time.Duration) func() backend {
-		return func() backend { return scalable(func(now time.Duration) time.Duration { return during(now, q, s) }) }
-	}
-	ramp := func() backend {
-		return scalable(func(now time.Duration) time.Duration { return 20*ms + min(max(0, now-10*time.Second)/5, 500*ms) })
-	}
-	for _, c := range []struct {
-		n string
-		s backendSale
+func fixedPool(size int, each time.Duration) backend {
+	return pooled(size, func(time.Duration, int) time.Duration { return each })
+}
+
+func slowsDown(quick, slow time.Duration) backend {
+	return scalable(func(now time.Duration) time.Duration { return during(now, quick, slow) })
+}
+
+const twelveNodes = "[4, 4, 4]"
+
+// Without a limit, next to no answer is in time in any of these.
+func TestAFullBackendCostsOnlyTheExcess(t *testing.T) {
+	collapses := pooled(10, func(_ time.Duration, open int) time.Duration { return 20*ms + time.Duration(max(0, open-10))*ms/5 })
+	for name, c := range map[string]struct {
+		backendSale
+		possible int
+		share    float64
 	}{
-		{"row100", backendSale{"[2]", 16, 16, 400, 1000, fixed(1, 10*ms)}},
-		{"row20", backendSale{"[2]", 16, 8, 60, 1000, fixed(1, 50*ms)}},
-		{"pool500", backendSale{"[4,4,4]", 100, 8, 2000, 250, fixed(10, 20*ms)}},
-		{"pool500-1lane", backendSale{"[4,4,4]", 190, 1, 2000, 250, fixed(10, 20*ms)}},
-		{"pool500-5%over", backendSale{"[4,4,4]", 100, 8, 525, 250, fixed(10, 20*ms)}},
-		{"slowpool500", backendSale{"[4,4,4]", 100, 8, 2000, 1000, fixed(100, 200*ms)}},
-		{"collapse500", backendSale{"[4,4,4]", 100, 8, 2000, 1000, collapses}},
-		{"recovers", backendSale{"[4,4,4]", 100, 8, 2000, 250, recovers}},
-		{"const400", backendSale{"[4,4,4]", 150, 8, 2000, 1000, step(400*ms, 400*ms)}},
-		{"const400-quota", backendSale{"[4,4,4]", 60, 8, 2000, 1000, step(400*ms, 400*ms)}},
-		{"step400", backendSale{"[4,4,4]", 150, 8, 2000, 1000, step(20*ms, 400*ms)}},
-		{"step400-small", backendSale{"[2]", 32, 8, 100, 1000, step(20*ms, 400*ms)}},
-		{"step100-1lane", backendSale{"[4,4,4]", 190, 1, 1000, 250, step(5*ms, 100*ms)}},
-		{"step400-quota", backendSale{"[4,4,4]", 60, 8, 2000, 1000, step(20*ms, 400*ms)}},
-		{"latramp", backendSale{"[4,4,4]", 190, 8, 2000, 1000, ramp}},
+		"one row":         {backendSale{"[2]", 16, 16, 400, 1000, fixedPool(1, 10*ms)}, 100, 0.9},
+		"one slow row":    {backendSale{"[2]", 16, 8, 60, 1000, fixedPool(1, 50*ms)}, 20, 0.85},
+		"a pool":          {backendSale{twelveNodes, 100, 8, 2000, 250, fixedPool(10, 20*ms)}, 500, 0.9},
+		"one lane each":   {backendSale{twelveNodes, 190, 1, 2000, 250, fixedPool(10, 20*ms)}, 500, 0.9},
+		"barely too much": {backendSale{twelveNodes, 100, 8, 525, 250, fixedPool(10, 20*ms)}, 500, 0.9},
+		"a slow pool":     {backendSale{twelveNodes, 100, 8, 2000, 1000, fixedPool(100, 200*ms)}, 500, 0.9},
+		"it collapses":    {backendSale{twelveNodes, 100, 8, 2000, 1000, collapses}, 500, 0.7},
 	} {
-		t.Run(c.n, func(t *testing.T) {
-			t.Parallel()
-			for seed := 1; seed <= 3; seed++ {
-				o := c.s.play(t, seed)
-				line := ""
-				if os.Getenv("V") != "" {
-					line = fmt.Sprint(o.good[2:])
-				}
-				fmt.Printf("@ %-16s %d good/s %6.0f (10-20: %5.0f) limited %5.1fs most %3d %s\n", c.n, seed, o.share(2, 30, 1), o.share(10, 20, 1), o.limitedFor.Seconds(), o.mostInstances, line)
+		t.Run(name, func(t *testing.T) {
+			o := c.play(t)
+			if o.require(t, 15, 30, c.possible, c.share); o.lastInstances >= c.quota {
+				t.Errorf("%d instances wait for it", o.lastInstances)
+			}
+		})
+	}
+}
+
+func TestASaleGoesOnWhenItsBackendRecovers(t *testing.T) {
+	recovers := pooled(20, func(now time.Duration, _ int) time.Duration { return during(now, 5*ms, 40*ms) })
+	o := backendSale{twelveNodes, 100, 8, 2000, 250, recovers}.play(t)
+	o.require(t, 16, 20, 500, 0.85)
+	o.require(t, 21, 30, 2000, 0.99)
+}
+
+func TestASlowBackendThatScalesIsNotLimited(t *testing.T) {
+	for name, sale := range map[string]backendSale{
+		"always slow":        {twelveNodes, 150, 8, 2000, 1000, slowsDown(400*ms, 400*ms)},
+		"and a full quota":   {twelveNodes, 60, 8, 2000, 1000, slowsDown(400*ms, 400*ms)},
+		"suddenly slow":      {twelveNodes, 150, 8, 2000, 1000, slowsDown(20*ms, 400*ms)},
+		"with few buyers":    {"[2]", 32, 8, 100, 1000, slowsDown(20*ms, 400*ms)},
+		"with one lane each": {twelveNodes, 190, 1, 1000, 250, slowsDown(5*ms, 100*ms)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if o := sale.play(t); o.limitedFor > 0 {
+				t.Errorf("it was limited for %v: %v", o.limitedFor, o.good)
+			}
+		})
+	}
+}
+
+// Only a cut tells these from a full backend.
+func TestALimitThatSavesNoTimeIsLifted(t *testing.T) {
+	slower := scalable(func(now time.Duration) time.Duration { return 20*ms + min(max(0, now-10*time.Second)/5, 500*ms) })
+	for name, c := range map[string]struct {
+		backendSale
+		possible int
+	}{
+		"ever slower":               {backendSale{twelveNodes, 190, 8, 2000, 1000, slower}, 2000},
+		"suddenly beyond the quota": {backendSale{twelveNodes, 60, 8, 2000, 1000, slowsDown(20*ms, 400*ms)}, 1200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := c.play(t)
+			if o.require(t, 10, 20, c.possible, 0.88); o.limitedFor > 2*time.Second {
+				t.Errorf("it was limited for %v", o.limitedFor)
 			}
 		})
 	}

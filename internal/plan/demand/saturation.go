@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,23 +14,24 @@ import (
 // journal/decisions/saturation.md has the evidence.
 
 const (
-	// A round lasts for as long as its requests take, and for shortestRound. It also waits for its answers, up to longestRound.
-	shortestRound, longestRound = 200 * time.Millisecond, 3 * time.Second
-	// It takes more answers to judge a cut than to suspect that one is due.
-	freeAnswers, limitedAnswers = 10, 60
+	// A round lasts for shortestRound, and waits for its answers for up to longestRound.
+	shortestRound, longestRound = 200 * time.Millisecond, 2 * time.Second
+	// It takes more answers to judge a cut than to see that one is due, and more still to see a slow rise.
+	freeAnswers, limitedAnswers, creepAnswers = 10, 40, 100
 	// takesEffect is how long a new limit needs to reach the nodes, and their measurements to come back.
 	takesEffect = 250 * time.Millisecond
 
-	// Requests are slow once they take slowedBy times as long as they need, and a deadlineParts-th of the deadline.
-	slowedBy, deadlineParts = 2, 5
-	// A change by less than the factor of noticeable is taken for noise.
-	noticeable = 1.15
-	// A round leaves at least deepestCut of the lanes, and at most multiplies them by steepestRise.
-	deepestCut, steepestRise = 0.6, 4
-	// moreInstances is the growth that must have brought nothing, and the growth that stays allowed, in case it does.
-	moreInstances = 1.25
-	// doubtEvery is after how many rounds a limit is cut again, in case requests need less time than when that was last tried.
-	doubtEvery = 16
+	// Requests are slow once they take slowedBy times as long as they need, and slowShare of the deadline.
+	// A limit holds them at the former, or at heldShare.
+	slowedBy, slowShare, heldShare = 2, 0.2, 0.1
+	// A change by less than the factor of noticeable is taken for noise. One by marked is a step.
+	noticeable, marked = 1.15, 1.25
+	// creepSteps are more than a host's sudden slowness can be spread over.
+	creepSteps = 3
+	// trialCut is the share of the lanes that is left by a cut which may well be wrong. A rise is by steepestRise at most.
+	trialCut, steepestRise = 0.6, 4
+	// doubtEvery is after how many rounds a limit is cut on trial, in case requests need less time than they did.
+	doubtEvery = 32
 )
 
 // A Reading is a function's state in the whole fleet.
@@ -47,29 +49,69 @@ type Limit struct {
 	Instances int
 }
 
-// A round is the mean of the readings of a spell, or their sum while it lasts. The flags and Ready are those of its end.
+// A round sums the readings of a spell, each times its seconds. The flags and Ready are those of its end.
 type round struct {
-	Reading
-	lasted time.Duration
+	sum     Reading
+	seconds float64
 }
 
-// took is the seconds of a request that was answered.
-func (r round) took() float64 { return r.Spent / r.Answers }
+func (r *round) add(next round) {
+	next.sum.Flow, next.sum.Offered = r.sum.Add(next.sum.Flow), r.sum.Offered+next.sum.Offered
+	next.sum.Full = next.sum.Full && (r.sum.Full || r.seconds == 0)
+	*r = round{next.sum, r.seconds + next.seconds}
+}
 
-// behind says that requests are being refused or piling up, beyond what chance would explain.
+func (r round) rate() float64    { return r.sum.Answers / r.seconds }
+func (r round) running() float64 { return r.sum.Running / r.seconds }
+
+// took is the seconds of a request that was answered.
+func (r round) took() float64 { return r.sum.Spent / r.sum.Answers }
+
+// ahead is the seconds that a request which began now would take, if the answers kept their rate.
+func (r round) ahead() float64 { return max(r.took(), r.sum.Running/r.sum.Answers) }
+
+// behind says that requests are being refused or are piling up, beyond what chance would explain.
 func (r round) behind() bool {
-	return r.Full && !r.Growing || r.Offered-r.Answers > max(r.Offered/10, 2*math.Sqrt(r.Offered/r.lasted.Seconds()))
+	return r.sum.Full && !r.sum.Growing || r.sum.Offered-r.sum.Answers > max(r.sum.Offered/10, 2*math.Sqrt(r.sum.Offered))
+}
+
+// drains says that requests from before a cut to so many lanes are still running, or ending.
+func (r round) drains(lanes float64) bool {
+	return r.running() > max(2*lanes, float64(r.sum.Ready)) || r.sum.Spent > marked*r.sum.Running
+}
+
+// A creep is a slow rise of the requests' time that brings no answers. A load just beyond a host's means shows no more than that.
+type creep struct {
+	open, first, latest round
+	steps               int
+}
+
+func (c *creep) goesOn(r round, slow float64) bool {
+	if c.open.add(r); c.open.sum.Answers < creepAnswers {
+		return false
+	}
+	r, c.open = c.open, round{}
+	switch {
+	case r.took() < slow:
+		*c = creep{}
+	case c.first.seconds == 0 || r.rate() > noticeable*c.first.rate() || r.took() < c.latest.took()/marked:
+		*c = creep{first: r, latest: r}
+	case r.took() > marked*c.latest.took():
+		c.latest, c.steps = r, c.steps+1
+	}
+	return c.steps >= creepSteps
 }
 
 // Saturation finds where further requests at once bring no further answers. Its zero value is ready to use.
 type Saturation struct {
-	at, settledAt time.Duration
-	open, last    round
-	need          float64 // seconds that a request takes if it waits for no other; 0 if unknown
+	at, setAt, settledAt time.Duration
+	open, last           round
+	creep                creep
+	need                 float64 // seconds that a request takes if it waits for no other; 0 if unknown
 
 	limit  Limit
 	onset  round // the one that began the limit
-	rounds int   // since then
+	rounds int   // since then, or since a cut last failed
 }
 
 // Limit takes a reading at every step.
@@ -78,92 +120,96 @@ func (s *Saturation) Limit(now, deadline time.Duration, r Reading) Limit {
 		*s = Saturation{need: s.need}
 		return Limit{}
 	}
-	if s.at > 0 && now > s.settledAt {
-		s.add(min(now-s.at, shortestRound), r)
+	if s.limit.Lanes > 0 && now < s.setAt+takesEffect { // the requests that began before it say nothing of a limit
+		s.settledAt = now + min(time.Duration(r.Running/s.last.rate()*float64(time.Second)), longestRound)
+	} else if s.at > 0 && now > s.settledAt {
+		seconds := min(now-s.at, shortestRound).Seconds()
+		r.Flow, r.Offered = r.Times(seconds), r.Offered*seconds
+		s.open.add(round{r, seconds})
 	}
-	s.at = now
-	if ended, ok := s.endRound(); ok {
-		s.judge(ended, deadline.Seconds()/deadlineParts)
+	if s.at = now; s.roundIsOver() {
+		s.judge(s.open, deadline.Seconds())
+		s.open = round{}
 	}
 	return s.limit
 }
 
-func (s *Saturation) add(span time.Duration, r Reading) {
-	r.Flow, r.Offered = s.open.Add(r.Times(span.Seconds())), s.open.Offered+r.Offered*span.Seconds()
-	r.Full = r.Full && (s.open.Full || s.open.lasted == 0)
-	s.open = round{r, s.open.lasted + span}
+func (s *Saturation) roundIsOver() bool {
+	r := s.open
+	enough := r.sum.Answers >= limitedAnswers
+	if s.limit.Lanes == 0 { // slow answers come in the gusts in which their requests began
+		enough = r.sum.Answers >= freeAnswers && r.seconds >= r.took()/2
+	}
+	return r.seconds >= longestRound.Seconds() || r.seconds >= shortestRound.Seconds() && enough
 }
 
-func (s *Saturation) endRound() (round, bool) {
-	r, enough := s.open, float64(freeAnswers)
-	if s.limit.Lanes > 0 {
-		enough = limitedAnswers
-	}
-	seconds := r.lasted.Seconds()
-	if r.lasted < shortestRound || r.Answers < enough && r.lasted < longestRound || r.Answers > 0 && seconds < r.took() {
-		return round{}, false
-	}
-	s.open = round{}
-	r.Flow, r.Offered = r.Times(1/seconds), r.Offered/seconds
-	return r, true
-}
-
-// judge ends a round. Requests that take less than prompt seconds are never slow.
-func (s *Saturation) judge(r round, prompt float64) {
-	last := s.last
-	if r.Answers*r.lasted.Seconds() < freeAnswers/2 { // they hang, fail or are rare, and no limit helps with that
-		s.last, s.limit = round{}, Limit{}
+func (s *Saturation) judge(r round, deadline float64) {
+	if r.sum.Answers < freeAnswers/2 { // they hang, fail or are rare, and no limit helps with that
+		*s = Saturation{at: s.at, need: s.need}
 		return
 	}
-	if s.last = r; s.need == 0 {
-		s.need = r.took()
+	if s.limit.Lanes > 0 && r.drains(s.limit.Lanes) {
+		return
 	}
+	s.need = cmp.Or(s.need, r.took())
 	s.need -= max(0, s.need-r.took()) / 4
-	if s.limit.Lanes > 0 {
-		s.adjust(last, r, prompt)
-	} else if slow := max(slowedBy*s.need, prompt); last.Answers > 0 && saturated(last, r, slow) {
-		s.onset, s.rounds = r, 0
-		s.setLimit(r, max(deepestCut*r.Running, min(r.Running, r.Answers*slow)))
+	last, slow := s.last, max(slowedBy*s.need, slowShare*deadline)
+	s.last = r
+	switch {
+	case s.limit.Lanes > 0:
+		s.adjust(last, r, deadline)
+	case last.seconds > 0 && standsStill(last, r, slow):
+		if s.begin(r); r.took() > noticeable*last.took() {
+			s.setLanes(r, r.rate()*slow)
+		}
+	case s.creep.goesOn(r, slow) && !r.sum.Growing:
+		s.begin(r)
 	}
 }
 
-// saturated takes two rounds in a row. Answers must have stood still although instances were added, or with none to come.
-func saturated(last, r round, slow float64) bool {
-	if r.took() < slow || last.took() < slow/2 || !r.behind() || !last.behind() || r.Answers > noticeable*last.Answers {
+// standsStill takes two rounds in a row. The answers must not have grown although instances were added, or with none to come.
+func standsStill(last, r round, slow float64) bool {
+	if r.took() < slow || last.took() < slow/2 || !r.behind() || !last.behind() || r.rate() > noticeable*last.rate() {
 		return false
 	}
-	addedInVain := float64(r.Ready) >= moreInstances*float64(last.Ready) && r.took() > noticeable*last.took()
-	return addedInVain || !r.Growing && !last.Growing
+	addedInVain := float64(r.sum.Ready) >= marked*float64(last.sum.Ready) && r.took() > noticeable*last.took()
+	return addedInVain || !r.sum.Growing && !last.sum.Growing
 }
 
-// adjust steers the requests' time to where they begin to count as slow.
-func (s *Saturation) adjust(last, r round, prompt float64) {
-	if r.Running < s.limit.Lanes/2 {
+func (s *Saturation) begin(r round) {
+	s.onset, s.rounds, s.creep = r, 0, creep{}
+	s.setLanes(r, trialCut*r.running())
+}
+
+// adjust ends a round under a limit.
+func (s *Saturation) adjust(last, r round, deadline float64) {
+	left := r.running() / last.running()
+	tooDeep := left < 1/noticeable && r.rate() < last.rate()*max(math.Sqrt(left), 1/marked) // so requests no longer wait for each other
+	if s.rounds++; tooDeep {
+		s.need, s.rounds = r.took(), 0
+	} else if s.rounds > doubtEvery {
+		s.need = min(s.need, trialCut*r.took()/slowedBy)
+	}
+	neverWaited := tooDeep && last == s.onset && r.took() > last.ahead()*math.Sqrt(left)
+	switch change := max(slowedBy*s.need, heldShare*deadline) / r.took(); {
+	case neverWaited, r.running() < s.limit.Lanes/2:
 		s.limit = Limit{}
-		return
-	}
-	s.rounds++
-	if left := r.Running / last.Running; left < 1/noticeable && r.Answers/last.Answers < math.Sqrt(left) && r.took()/last.took() > math.Sqrt(left) {
-		s.need = r.took() // the cut has cost answers and saved no time
-	} else if s.rounds%doubtEvery == 0 {
-		s.need /= 2 * slowedBy
-	}
-	change := max(slowedBy*s.need, prompt) / r.took()
-	if change > noticeable || change < 1/noticeable {
-		s.setLimit(r, r.Running*min(max(change, deepestCut), steepestRise))
-	} else {
+	case tooDeep:
+		s.setLanes(r, slowedBy*s.need*last.rate())
+	case change > noticeable || change < 1/noticeable:
+		s.setLanes(r, r.running()*min(change, steepestRise))
+	default:
 		s.allowInstances(r)
 	}
 }
 
-func (s *Saturation) setLimit(r round, lanes float64) {
-	s.limit.Lanes = max(lanes, 1)
-	s.settledAt = s.at + takesEffect + time.Duration(r.took()*float64(time.Second))
+func (s *Saturation) setLanes(r round, lanes float64) {
+	s.limit.Lanes, s.setAt = max(lanes, 1), s.at
 	s.allowInstances(r)
 }
 
-// allowInstances lets them grow with their answers or their lanes.
+// allowInstances lets them keep a step ahead of their answers or their lanes, in case each has a limit of its own.
 func (s *Saturation) allowInstances(r round) {
-	grown := max(1, r.Answers/s.onset.Answers, s.limit.Lanes/s.onset.Running)
-	s.limit.Instances = int(math.Ceil(min(moreInstances*grown*float64(s.onset.Ready), 2*s.limit.Lanes)))
+	grown := max(1, r.rate()/s.onset.rate(), s.limit.Lanes/s.onset.running())
+	s.limit.Instances = int(math.Ceil(min(marked*grown*float64(s.onset.sum.Ready), 2*s.limit.Lanes)))
 }
