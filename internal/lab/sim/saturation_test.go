@@ -129,20 +129,20 @@ func TestAFullBackendCostsOnlyTheExcess(t *testing.T) {
 	collapses := pooled(10, func(_ time.Duration, open int) time.Duration { return 20*ms + time.Duration(max(0, open-10))*ms/5 })
 	for name, c := range map[string]struct {
 		backendSale
-		possible int
-		share    float64
+		possible, instances int
+		share               float64
 	}{
-		"one row":         {backendSale{"[2]", 16, 16, 400, 1000, fixedPool(1, 10*ms)}, 100, 0.9},
-		"one slow row":    {backendSale{"[2]", 16, 8, 60, 1000, fixedPool(1, 50*ms)}, 20, 0.85},
-		"a pool":          {backendSale{twelveNodes, 100, 8, 2000, 250, fixedPool(10, 20*ms)}, 500, 0.9},
-		"one lane each":   {backendSale{twelveNodes, 190, 1, 2000, 250, fixedPool(10, 20*ms)}, 500, 0.9},
-		"barely too much": {backendSale{twelveNodes, 100, 8, 525, 250, fixedPool(10, 20*ms)}, 500, 0.9},
-		"a slow pool":     {backendSale{twelveNodes, 100, 8, 2000, 1000, fixedPool(100, 200*ms)}, 500, 0.9},
-		"it collapses":    {backendSale{twelveNodes, 100, 8, 2000, 1000, collapses}, 500, 0.7},
+		"one row":         {backendSale{"[2]", 16, 16, 400, 1000, fixedPool(1, 10*ms)}, 100, 12, 0.9},
+		"one slow row":    {backendSale{"[2]", 16, 8, 60, 1000, fixedPool(1, 50*ms)}, 20, 14, 0.85},
+		"a pool":          {backendSale{twelveNodes, 100, 8, 2000, 250, fixedPool(10, 20*ms)}, 500, 60, 0.9},
+		"one lane each":   {backendSale{twelveNodes, 190, 1, 2000, 250, fixedPool(10, 20*ms)}, 500, 60, 0.9},
+		"barely too much": {backendSale{twelveNodes, 100, 8, 525, 250, fixedPool(10, 20*ms)}, 500, 60, 0.9},
+		"a slow pool":     {backendSale{twelveNodes, 100, 8, 2000, 1000, fixedPool(100, 200*ms)}, 500, 100, 0.9},
+		"it collapses":    {backendSale{twelveNodes, 100, 8, 2000, 1000, collapses}, 500, 90, 0.7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := c.play(t)
-			if o.require(t, 15, 30, c.possible, c.share); o.lastInstances >= c.quota {
+			if o.require(t, 15, 30, c.possible, c.share); o.lastInstances > c.instances {
 				t.Errorf("%d instances wait for it", o.lastInstances)
 			}
 		})

@@ -20,6 +20,8 @@ const (
 	freeAnswers, limitedAnswers, creepAnswers = 10, 40, 100
 	// takesEffect is how long a new limit needs to reach the nodes, and their measurements to come back.
 	takesEffect = 250 * time.Millisecond
+	// longestDrain ends the wait for a cut that does not come about, as on nodes of an older release.
+	longestDrain = 5 * time.Second
 
 	// Requests are slow once they take slowedBy times as long as they need, and slowShare of the deadline.
 	// A limit holds them at the former, or at heldShare.
@@ -38,9 +40,9 @@ const (
 type Reading struct {
 	pool.Flow
 	Offered float64 // requests a second
-	Ready   int
-	Growing bool // instances or images are on their way
-	Full    bool // no lane is free
+	Ready   float64 // instances
+	Growing bool    // instances or images are on their way
+	Full    bool    // no lane is free
 }
 
 // A Limit is the most that is of use to a function. Its zero value is no limit.
@@ -49,20 +51,21 @@ type Limit struct {
 	Instances int
 }
 
-// A round sums the readings of a spell, each times its seconds. The flags and Ready are those of its end.
+// A round sums the readings of a spell, each times its seconds. Growing is as at its end.
 type round struct {
 	sum     Reading
 	seconds float64
 }
 
 func (r *round) add(next round) {
-	next.sum.Flow, next.sum.Offered = r.sum.Add(next.sum.Flow), r.sum.Offered+next.sum.Offered
+	next.sum.Flow, next.sum.Offered, next.sum.Ready = r.sum.Add(next.sum.Flow), r.sum.Offered+next.sum.Offered, r.sum.Ready+next.sum.Ready
 	next.sum.Full = next.sum.Full && (r.sum.Full || r.seconds == 0)
 	*r = round{next.sum, r.seconds + next.seconds}
 }
 
 func (r round) rate() float64    { return r.sum.Answers / r.seconds }
 func (r round) running() float64 { return r.sum.Running / r.seconds }
+func (r round) ready() float64   { return r.sum.Ready / r.seconds }
 
 // took is the seconds of a request that was answered.
 func (r round) took() float64 { return r.sum.Spent / r.sum.Answers }
@@ -77,7 +80,7 @@ func (r round) behind() bool {
 
 // drains says that requests from before a cut to so many lanes are still running, or ending.
 func (r round) drains(lanes float64) bool {
-	return r.running() > max(2*lanes, float64(r.sum.Ready)) || r.sum.Spent > marked*r.sum.Running
+	return r.running() > max(2*lanes, r.ready()) || r.sum.Spent > marked*r.sum.Running
 }
 
 // A creep is a slow rise of the requests' time that brings no answers. A load just beyond a host's means shows no more than that.
@@ -105,7 +108,7 @@ func (c *creep) goesOn(r round, slow float64) bool {
 // Saturation finds where further requests at once bring no further answers. Its zero value is ready to use.
 type Saturation struct {
 	at, setAt, settledAt time.Duration
-	open, last           round
+	open, last, earlier  round
 	creep                creep
 	need                 float64 // seconds that a request takes if it waits for no other; 0 if unknown
 
@@ -124,7 +127,7 @@ func (s *Saturation) Limit(now, deadline time.Duration, r Reading) Limit {
 		s.settledAt = now + min(time.Duration(r.Running/s.last.rate()*float64(time.Second)), longestRound)
 	} else if s.at > 0 && now > s.settledAt {
 		seconds := min(now-s.at, shortestRound).Seconds()
-		r.Flow, r.Offered = r.Times(seconds), r.Offered*seconds
+		r.Flow, r.Offered, r.Ready = r.Times(seconds), r.Offered*seconds, r.Ready*seconds
 		s.open.add(round{r, seconds})
 	}
 	if s.at = now; s.roundIsOver() {
@@ -148,17 +151,17 @@ func (s *Saturation) judge(r round, deadline float64) {
 		*s = Saturation{at: s.at, need: s.need}
 		return
 	}
-	if s.limit.Lanes > 0 && r.drains(s.limit.Lanes) {
+	if s.limit.Lanes > 0 && r.drains(s.limit.Lanes) && s.at < s.setAt+longestDrain {
 		return
 	}
 	s.need = cmp.Or(s.need, r.took())
 	s.need -= max(0, s.need-r.took()) / 4
-	last, slow := s.last, max(slowedBy*s.need, slowShare*deadline)
-	s.last = r
+	earlier, last, slow := s.earlier, s.last, max(slowedBy*s.need, slowShare*deadline)
+	s.earlier, s.last = last, r
 	switch {
 	case s.limit.Lanes > 0:
 		s.adjust(last, r, deadline)
-	case last.seconds > 0 && standsStill(last, r, slow):
+	case earlier.seconds > 0 && standsStill(earlier, last, r, slow):
 		if s.begin(r); r.took() > noticeable*last.took() {
 			s.setLanes(r, r.rate()*slow)
 		}
@@ -167,13 +170,13 @@ func (s *Saturation) judge(r round, deadline float64) {
 	}
 }
 
-// standsStill takes two rounds in a row. The answers must not have grown although instances were added, or with none to come.
-func standsStill(last, r round, slow float64) bool {
+// standsStill takes three rounds in a row. The answers must not have grown although instances were added, or with none to come.
+func standsStill(earlier, last, r round, slow float64) bool {
 	if r.took() < slow || last.took() < slow/2 || !r.behind() || !last.behind() || r.rate() > noticeable*last.rate() {
 		return false
 	}
-	addedInVain := float64(r.sum.Ready) >= marked*float64(last.sum.Ready) && r.took() > noticeable*last.took()
-	return addedInVain || !r.sum.Growing && !last.sum.Growing
+	addedInVain := r.ready() >= marked*last.ready() && r.took() > noticeable*last.took()
+	return addedInVain || !r.sum.Growing && !last.sum.Growing && r.rate() < noticeable*earlier.rate()
 }
 
 func (s *Saturation) begin(r round) {
@@ -211,5 +214,5 @@ func (s *Saturation) setLanes(r round, lanes float64) {
 // allowInstances lets them keep a step ahead of their answers or their lanes, in case each has a limit of its own.
 func (s *Saturation) allowInstances(r round) {
 	grown := max(1, r.rate()/s.onset.rate(), s.limit.Lanes/s.onset.running())
-	s.limit.Instances = int(math.Ceil(min(marked*grown*float64(s.onset.sum.Ready), 2*s.limit.Lanes)))
+	s.limit.Instances = int(math.Ceil(min(marked*grown*s.onset.ready(), 2*s.limit.Lanes)))
 }

@@ -13,14 +13,14 @@ func (c *census) findLimit() demand.Limit {
 	}
 	r := demand.Reading{Full: true, Growing: c.outlook.Starting > 0 || len(c.imports) > 0}
 	for _, s := range c.counted {
-		r.Flow, r.Offered, r.Ready = r.Add(s.Flow), r.Offered+s.Entry.Sub(s.Awaited).Once, r.Ready+s.Ready+s.Elsewhere
+		r.Flow, r.Offered, r.Ready = r.Add(s.Flow), r.Offered+s.Entry.Sub(s.Awaited).Once, r.Ready+float64(s.Ready+s.Elsewhere)
 		r.Growing, r.Full = r.Growing || len(s.Arriving) > 0, r.Full && s.Free == 0
 	}
 	limit := c.saturation.Limit(c.Now, c.fn.Deadline, r)
 	if limit.Lanes > 0 {
-		c.outlook.LanesEach = limit.Lanes / float64(r.Ready)
-		c.outlook.Busy = min(c.outlook.Busy, r.Ready)
-		c.outlook.FleetWanted = min(c.outlook.FleetWanted, max(r.Ready, c.fn.Floor(c.Hold(c.fn.Name)), c.fn.Staged))
+		c.outlook.LanesEach = limit.Lanes / r.Ready
+		c.outlook.Busy = min(c.outlook.Busy, int(r.Ready))
+		c.outlook.FleetWanted = min(c.outlook.FleetWanted, max(int(r.Ready), c.fn.Floor(c.Hold(c.fn.Name)), c.fn.Staged))
 	}
 	return limit
 }

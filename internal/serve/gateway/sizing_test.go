@@ -122,7 +122,7 @@ func newPlannedFleet(t *testing.T, img *image.Image, l layout) *plannedFleet {
 	}
 	spec := manifest.NewCloned("f")
 	spec.Concurrency, spec.Deadline = l.lanes, cmp.Or(l.deadline, time.Second)
-	fn := &plan.Function{Name: "f", Snapshot: "v1", Min: l.min, Idle: spec.Idle}
+	fn := &plan.Function{Name: "f", Snapshot: "v1", Min: l.min, Idle: spec.Idle, Deadline: spec.Deadline}
 	siteOf := map[string]string{}
 	for rank, rights := range l.rights {
 		name := fmt.Sprint("n", rank)
@@ -187,6 +187,7 @@ func (f *Function) planOnce(now time.Duration, agents map[string]*agent.Agent, r
 	}
 	for _, order := range actions.Orders {
 		f.pool.SetKeep(a.Keep(now, "f"))
+		f.pool.SetFleet(order.Outlook)
 		f.pool.SetAllowance(order.Allowance)
 		f.pool.SetTarget(order.Instances)
 		f.SetRoutes(order.Routes)
