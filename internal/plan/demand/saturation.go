@@ -26,6 +26,8 @@ const (
 	// Requests are slow once they take slowedBy times as long as they need, and slowShare of the deadline.
 	// A limit holds them at the former, or at heldShare.
 	slowedBy, slowShare, heldShare = 2, 0.2, 0.1
+	// Below harmlessShare a wait is left alone if it has stopped growing, or may be at a callee, which refuses its own excess.
+	harmlessShare = 0.6
 	// A change by less than the factor of noticeable is taken for noise. One by marked is a step.
 	noticeable, marked = 1.15, 1.25
 	// creepSteps are more than a host's sudden slowness can be spread over.
@@ -42,6 +44,7 @@ type Reading struct {
 	Offered float64 // requests a second
 	Ready   float64 // instances
 	Growing bool    // instances or images are on their way
+	Calls   bool    // it calls other functions
 	Full    bool    // no lane is free
 }
 
@@ -161,12 +164,15 @@ func (s *Saturation) judge(r round, deadline float64) {
 	switch {
 	case s.limit.Lanes > 0:
 		s.adjust(last, r, deadline)
+	case r.sum.Calls && r.took() < harmlessShare*deadline:
 	case earlier.seconds > 0 && standsStill(earlier, last, r, slow):
-		if s.begin(r); r.took() > noticeable*last.took() {
-			s.setLanes(r, r.rate()*slow)
+		if r.took() > noticeable*last.took() {
+			s.begin(r, r.rate()*slow)
+		} else if r.took() > harmlessShare*deadline {
+			s.begin(r, trialCut*r.running())
 		}
 	case s.creep.goesOn(r, slow) && !r.sum.Growing:
-		s.begin(r)
+		s.begin(r, trialCut*r.running())
 	}
 }
 
@@ -179,9 +185,9 @@ func standsStill(earlier, last, r round, slow float64) bool {
 	return addedInVain || !r.sum.Growing && !last.sum.Growing && r.rate() < noticeable*earlier.rate()
 }
 
-func (s *Saturation) begin(r round) {
+func (s *Saturation) begin(r round, lanes float64) {
 	s.onset, s.rounds, s.creep = r, 0, creep{}
-	s.setLanes(r, trialCut*r.running())
+	s.setLanes(r, lanes)
 }
 
 // adjust ends a round under a limit.

@@ -11,7 +11,7 @@ func (c *census) findLimit() demand.Limit {
 	if !c.policy.Automatic() {
 		return demand.Limit{}
 	}
-	r := demand.Reading{Full: true, Growing: c.outlook.Starting > 0 || len(c.imports) > 0}
+	r := demand.Reading{Full: true, Calls: len(c.fn.Calls) > 0, Growing: c.outlook.Starting > 0 || len(c.imports) > 0}
 	for _, s := range c.counted {
 		r.Flow, r.Offered, r.Ready = r.Add(s.Flow), r.Offered+s.Entry.Sub(s.Awaited).Once, r.Ready+float64(s.Ready+s.Elsewhere)
 		r.Growing, r.Full = r.Growing || len(s.Arriving) > 0, r.Full && s.Free == 0
