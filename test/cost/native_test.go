@@ -2,7 +2,6 @@ package cost
 
 import (
 	"encoding/json"
-	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -19,20 +18,13 @@ func BenchmarkNative(b *testing.B) {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		b.Skip("it needs nginx")
 	}
-	dir, upstream, front := b.TempDir(), freeAddress(b), freeAddress(b)
+	dir, upstream := b.TempDir(), freeAddress(b)
 	server := exec.CommandContext(b.Context(), buildNative(b, dir))
 	server.Env = []string{"GOMAXPROCS=1", "HEAP_MB=" + heapMB, "ADDRESS=" + upstream}
-	config := write(b, dir, "nginx.conf", fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; events {}
-		http {
-			access_log off; keepalive_requests 1000000;
-			upstream shop { server %s; keepalive 64; keepalive_requests 1000000; }
-			server { listen %s; location / { proxy_pass http://shop; proxy_http_version 1.1; proxy_set_header Connection ""; } }
-		}`, upstream, front))
-	proxy := exec.CommandContext(b.Context(), "nginx", "-e", "stderr", "-p", dir, "-c", config)
 	listen(b, server, upstream)
-	listen(b, proxy, front)
+	front, nginx := startNginx(b, upstream, proxyToShop)
 	measureRates(b, target{front, "checkout"}, func() (nodes, workers time.Duration) {
-		return processorTime(proxy.Process.Pid), processorTime(server.Process.Pid)
+		return processorTime(nginx), processorTime(server.Process.Pid)
 	})
 }
 
