@@ -35,7 +35,6 @@ func (l *loop) measureCores() {
 	for {
 		idle := l.machine.Idle(time.Now())
 		l.idleCores.Store(&idle)
-		cores.SetIdleShare(idle / l.machine.Count())
 		for _, f := range *l.visited.Load() {
 			f.pool.Measure(cores.TreeClock)
 		}

@@ -52,15 +52,6 @@ func Hold() (release func()) {
 	})
 }
 
-// SetIdleShare tells Govern what share of the machine's cores is idle.
-func SetIdleShare(share float64) {
-	process.Lock()
-	defer process.Unlock()
-	if process.governor != nil {
-		process.governor.crowded = share < crowdedBelow
-	}
-}
-
 // Govern sets GOMAXPROCS until ctx ends. If it is already running, it returns.
 //
 // It also gives back the garbage of heavy work once the process is idle, since an
@@ -77,14 +68,17 @@ func Govern(ctx context.Context) {
 
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	at, used := time.Now(), processorTime()
+	turns := turnMeter{read: threadTurns}
 	for pause := busyTick; ctx.Err() == nil; {
 		time.Sleep(pause)
 		metrics.Read(runnable)
 		span, spent := time.Since(at), processorTime()-used
 		at, used = at.Add(span), used+spent
 		s := sample{span: span, load: float64(spent) / float64(span), waiting: int(runnable[0].Value.Uint64())}
+		crowded := turns.crowded(s)
 
 		process.Lock()
+		g.crowded = crowded
 		if before := g.procs; process.holds == 0 && g.observe(s) != before {
 			runtime.GOMAXPROCS(g.procs)
 		}

@@ -19,7 +19,9 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		{"a short calm", 7, 0.2, 0, 32},
 		{"a long calm", 1, 0.2, 0, 1},
 		{"a steady load", 80, 0.7, 3, 1},
-		{"a full processor", 1, 0.95, 0, 4},
+		{"a collection", 1, 1, 0, 1},
+		{"the load again", 1, 0.85, 3, 1},
+		{"a processor that stays full", 2, 1, 0, 4},
 		{"four full processors", 1, 3.9, 0, 16},
 		{"what that load needs", 8, 3.8, 0, 6},
 		{"more than there is", 3, 31, 0, 32},
@@ -33,6 +35,47 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		if g.procs != step.want {
 			t.Fatalf("%s left %d processors; want %d", step.what, g.procs, step.want)
 		}
+	}
+}
+
+// On several processors this load takes twice the time, as requests do.
+func TestOneProcessorIsKeptWhileItCarriesTheLoadAndSeldomTriedOtherwise(t *testing.T) {
+	for _, c := range []struct{ work, leastOnOne, mostOnOne float64 }{{0.8, 0.95, 1}, {1.2, 0, 0.02}} {
+		g, ticks, onOne := &governor{all: 8, procs: 8}, int(time.Minute/busyTick), 0.0
+		for range ticks {
+			load := min(2*c.work, 1.65)
+			if g.procs == 1 {
+				load, onOne = min(c.work, 1), onOne+1/float64(ticks)
+			}
+			g.observe(sample{span: busyTick, load: load})
+		}
+		if onOne < c.leastOnOne || onOne > c.mostOnOne {
+			t.Errorf("work of %v cores had one processor for %.3f of the time", c.work, onOne)
+		}
+	}
+}
+
+func TestThreadsThatWaitLongerThanTheyRunAreInACrowd(t *testing.T) {
+	var total turnTimes
+	reads := 0
+	m := turnMeter{read: func() turnTimes { reads++; return total }}
+	for _, step := range []struct {
+		load, waits float64
+		crowded     bool
+		reads       int
+	}{{0.05, 3, false, 0}, {0.5, 0.2, false, 2}, {0.5, 3, true, 4}, {0.5, 0.2, false, 6}, {0.05, 3, false, 6}} {
+		var crowded bool
+		for range 2 * calmSpell / busyTick {
+			ran := step.load * float64(busyTick)
+			total = turnTimes{total.ran + time.Duration(ran), total.waited + time.Duration(step.waits*ran)}
+			crowded = m.crowded(sample{span: busyTick, load: step.load})
+		}
+		if crowded != step.crowded || reads != step.reads {
+			t.Errorf("%+v: crowded is %t after %d reads", step, crowded, reads)
+		}
+	}
+	if own := threadTurns(); own.ran == 0 {
+		t.Errorf("this process's threads have %+v", own)
 	}
 }
 

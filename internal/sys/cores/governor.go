@@ -6,20 +6,25 @@ import (
 )
 
 const (
-	// Processors are added, growth times as many, once each is busier than
-	// tooBusy. They are taken away, at most once a calmSpell, as far as leaves each
-	// no busier than wellUsed.
+	// Processors are added, growth times as many, once each is busier than tooBusy. They are taken away,
+	// at most once a calmSpell, as far as leaves each no busier than wellUsed.
 	tooBusy, wellUsed = 0.8, 0.65
 	growth            = 4
 	calmSpell         = 200 * time.Millisecond
+
+	// Requests take about twice the time on a few processors that they take on one, where no thread is woken to look for work.
+	// So a lone one is kept until it has been over full twice running, which one collection does not cause, and is
+	// tried again under a load of forOne. If it then fills at once, the next try waits twice as long. See journal/decisions/one-processor.md.
+	full, forOne           = 0.95, 1.7
+	firstWait, longestWait = calmSpell, 32 * calmSpell
 
 	// On a crowded machine a thread can be behind without being given much time.
 	// A queue of longQueue goroutines for each processor, twice running, shows it.
 	longQueue = 16
 
-	// Where less than crowdedBelow of the cores are idle, a thread often waits for one, and with a single processor
-	// every request waits with it. Each processor is then given only wellUsedInCrowd. See journal/decisions/crowded-nodes.md.
-	crowdedBelow, wellUsedInCrowd = 0.5, 0.25
+	// The machine is crowded if threads wait for a core for longer than they run. With a single processor every request
+	// waits with its thread, so each is then given only wellUsedInCrowd. See journal/decisions/crowded-nodes.md.
+	wellUsedInCrowd = 0.25
 
 	// sweepAfter is how much idleness must follow heavy work before its garbage goes.
 	sweepAfter = 3 * time.Second
@@ -36,7 +41,9 @@ type sample struct {
 // moment, so it grows in large steps and shrinks seldom.
 type governor struct {
 	all, procs int
-	wasQueued  bool
+	wasBehind  bool
+	wait, left time.Duration // between tries of one processor, and until the next
+	onOne      time.Duration // since it last had more
 	crowded    bool
 	calm       time.Duration // since the last decision
 	work       float64       // core-seconds in that time
@@ -46,15 +53,20 @@ type governor struct {
 func (g *governor) widen() int { return g.set(g.all) }
 
 func (g *governor) set(procs int) int {
-	g.procs, g.calm, g.work = min(max(procs, 1), g.all), 0, 0
+	procs = min(max(procs, 1), g.all)
+	g.wasBehind = g.wasBehind && procs == g.procs
+	g.procs, g.calm, g.work = procs, 0, 0
 	return g.procs
 }
 
 func (g *governor) observe(s sample) int {
-	queued := s.waiting >= longQueue*g.procs
-	behind := queued && g.wasQueued
-	g.wasQueued = queued
-	if behind || s.load > tooBusy*float64(g.procs) {
+	behind := s.waiting >= longQueue*g.procs || s.load > full*float64(g.procs)
+	outgrown := behind && g.wasBehind || g.procs > 1 && s.load > tooBusy*float64(g.procs)
+	g.wasBehind, g.left = behind, g.left-s.span
+	if g.procs == 1 {
+		g.noteOne(s.span, outgrown)
+	}
+	if outgrown {
 		return g.set(growth * g.procs)
 	}
 	g.calm, g.work = g.calm+s.span, g.work+s.load*s.span.Seconds()
@@ -62,10 +74,25 @@ func (g *governor) observe(s sample) int {
 		return g.procs
 	}
 	load := g.work / g.calm.Seconds()
-	if g.crowded {
+	switch {
+	case g.crowded:
 		return g.set(int(math.Ceil(load / wellUsedInCrowd)))
+	case load < forOne && g.left <= 0:
+		return g.set(1)
 	}
 	return g.set(min(g.procs, int(math.Ceil(load/wellUsed))))
+}
+
+// noteOne takes a span on one processor, and whether more must follow.
+func (g *governor) noteOne(span time.Duration, outgrown bool) {
+	if g.onOne += span; !outgrown {
+		return
+	}
+	if g.onOne > calmSpell {
+		g.wait = 0
+	}
+	g.wait = min(max(2*g.wait, firstWait), longestWait)
+	g.left, g.onOne = g.wait, 0
 }
 
 // sweepDue is true once for each spell on more than one processor.
