@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/sys/crew"
 	"github.com/forktree/forktree/internal/sys/rawio"
 )
 
@@ -33,10 +35,17 @@ type Listener struct {
 	conns  chan *Conn
 	closed chan struct{}
 	once   sync.Once
+
+	open  chan struct{} // closed once serve is set
+	serve func(context.Context, *Direct) (abi.Response, error)
+	crew  *crew.Crew
 }
 
 // NewListener returns one with no backlog.
-func NewListener() *Listener { return &Listener{conns: make(chan *Conn), closed: make(chan struct{})} }
+func NewListener() *Listener {
+	closed := make(chan struct{})
+	return &Listener{conns: make(chan *Conn), closed: closed, open: make(chan struct{}), crew: crew.New(closed)}
+}
 
 func (l *Listener) Accept() (net.Conn, error) {
 	select {
@@ -71,7 +80,7 @@ func (c *Caller) Offer(ctx context.Context, socket Socket, callee string) error 
 	}
 }
 
-// Dial is Offer for an instance that has no sockets of its own. It returns the instance's end.
+// Dial is Offer for a caller in the node itself, whose calls may stream. It returns the caller's end.
 func (c *Caller) Dial(ctx context.Context, callee string) (rawio.Socket, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {

@@ -43,10 +43,7 @@ type heldReader struct {
 
 func (r heldReader) Read(into []byte) (int, error) {
 	n, err := r.Reader.Read(into)
-	if r.hold != nil {
-		err = cmp.Or(r.hold(n), err)
-	}
-	return n, err
+	return n, cmp.Or(r.hold(n), err)
 }
 
 // Do makes one round trip, with request and response in package abi's format, and
@@ -78,8 +75,8 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	} else if limits.Flags&abi.AskProtocol != 0 {
 		return nil, errors.New("only an https host chooses a protocol")
 	}
-	if _, isCall := manifest.Callee(req.URL.Host); isCall {
-		rules.Owner, req = ownerOfCalls(rules.Caller), req.WithContext(context.WithValue(req.Context(), callerKey{}, rules.Caller))
+	if callee, isCall := manifest.Callee(req.URL.Host); isCall {
+		return rules.callFunction(ctx, callee, req, limits)
 	}
 	transport, release, err := p.acquire(rules.Owner, limits)
 	if err != nil {
@@ -95,17 +92,32 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	if resp.StatusCode < 200 || resp.StatusCode > 599 {
 		return nil, fmt.Errorf("the host answered with status %d, which cannot be passed on; protocol upgrades are not allowed", resp.StatusCode)
 	}
-	body, err := io.ReadAll(io.LimitReader(heldReader{resp.Body, rules.Hold}, rules.MaxBodyBytes+1))
+	body, err := rules.readBody(resp.Body)
 	if err != nil {
 		return nil, err
-	}
-	if int64(len(body)) > rules.MaxBodyBytes {
-		return nil, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", rules.MaxBodyBytes)
 	}
 	if delete(resp.Header, abi.UncompressedHeader); resp.Uncompressed {
 		resp.Header.Set(abi.UncompressedHeader, "1")
 	}
 	return abi.AppendResponse(nil, resp.StatusCode, resp.Header, body), nil
+}
+
+func (r Rules) readBody(from io.Reader) ([]byte, error) {
+	return io.ReadAll(heldReader{io.LimitReader(from, r.MaxBodyBytes+1), r.bodyMeter()})
+}
+
+// bodyMeter returns what is told the size of each part of one response's body, and says whether it may go on.
+func (r Rules) bodyMeter() func(bytes int) error {
+	var total int64
+	return func(bytes int) error {
+		if total += int64(bytes); total > r.MaxBodyBytes {
+			return fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", r.MaxBodyBytes)
+		}
+		if r.Hold == nil {
+			return nil
+		}
+		return r.Hold(bytes)
+	}
 }
 
 // Renew acts on abi.RenewMark. It does not block, so that it can be called before any later call begins.

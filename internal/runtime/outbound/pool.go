@@ -290,12 +290,13 @@ func (o *owner) dial(ctx context.Context, network, address string, limit time.Du
 		return nil, fmt.Errorf("the function already has %d connections from this node; make fewer calls at once", connectionsPerOwner)
 	}
 	release := sync.OnceFunc(func() { o.connections.Add(-1) })
-	conn, err := o.screen.dialSocket(ctx, network, address, limit)
+	host, _, _ := net.SplitHostPort(address) // which the transport has joined
+	conn, err := (&net.Dialer{Timeout: limit, Control: o.screen.Control(host)}).DialContext(ctx, network, address)
 	if err != nil {
 		release()
 		return nil, err
 	}
-	return &countedConn{Conn: rawio.Wrap(conn), owner: o, address: address, release: release}, nil
+	return &countedConn{Conn: rawio.Wrap(conn.(*net.TCPConn)), owner: o, address: address, release: release}, nil
 }
 
 type countedConn struct {
@@ -308,10 +309,7 @@ type countedConn struct {
 
 func (c *countedConn) Close() error {
 	defer c.release()
-	tcp, holdsPort := c.Socket.(*net.TCPConn)
-	if !holdsPort {
-		return c.Conn.Close()
-	}
+	tcp := c.Socket.(*net.TCPConn)
 	if c.abrupt != nil && c.abrupt.Load() {
 		_ = tcp.SetLinger(0) // it fails only if the connection is closed
 	} else if c.owner.ports.wouldHoldPort(tcp) {

@@ -35,9 +35,6 @@ func (in *instance) newAccess() *access {
 
 // end takes back all that was lent. The access may be nil.
 func (a *access) end() {
-	if a != nil && a.in.caller != nil {
-		a.in.outbound.EndCalls(a.in.caller)
-	}
 	if a != nil && a.database != nil {
 		a.database.Close()
 	}

@@ -40,7 +40,7 @@ func (x *Exchange) endAnswer(r abi.Response, trailer []abi.Field) {
 	}
 	switch {
 	case len(trailer) > 0 && x.h2 != nil:
-	case len(trailer) > 0 && x.request.Header.IsHTTP11():
+	case len(trailer) > 0 && x.inHTTP1() && x.request.Header.IsHTTP11():
 		x.addField("Transfer-Encoding", "chunked")
 		r.Body = appendLastChunk(appendChunk(nil, r.Body), trailer)
 	case known:
@@ -57,7 +57,7 @@ func (x *Exchange) endAnswer(r abi.Response, trailer []abi.Field) {
 // write sends the head and a body, of which it copies only what goes with the head.
 func (x *Exchange) write(body []byte) error {
 	first := 0
-	if x.h2 == nil {
+	if x.inHTTP1() {
 		first = min(len(body), keptBuffer/2)
 		x.out = append(x.out, body[:first]...)
 	}
@@ -95,7 +95,7 @@ func (x *Exchange) sendInterim(status int, fields []abi.Field) (err error) {
 	x.addFunctionsFields(fields)
 	if x.h2 != nil {
 		_, err = x.h2.Write(nil)
-	} else if x.request.Header.IsHTTP11() {
+	} else if x.inHTTP1() && x.request.Header.IsHTTP11() {
 		_, err = x.conn.Write(append(x.out, "\r\n"...))
 	}
 	return err
@@ -103,12 +103,15 @@ func (x *Exchange) sendInterim(status int, fields []abi.Field) (err error) {
 
 // addStatus begins a head.
 func (x *Exchange) addStatus(status int) {
-	if x.out = x.out[:0]; x.h2 != nil {
+	switch x.out = x.out[:0]; {
+	case x.h2 != nil:
 		x.h2.beginHead(status)
-		return
+	case x.memory != nil:
+		x.memory.answer = abi.Response{Status: status, Header: make([]abi.Field, 0, usualFields)}
+	default:
+		x.out = strconv.AppendInt(append(x.out, "HTTP/1.1 "...), int64(status), 10)
+		x.out = append(append(append(x.out, ' '), http.StatusText(status)...), "\r\n"...)
 	}
-	x.out = strconv.AppendInt(append(x.out, "HTTP/1.1 "...), int64(status), 10)
-	x.out = append(append(append(x.out, ' '), http.StatusText(status)...), "\r\n"...)
 }
 
 func (x *Exchange) addFunctionsFields(fields []abi.Field) (typed, dated bool) {
@@ -133,9 +136,12 @@ func (x *Exchange) addFunctionsFields(fields []abi.Field) (typed, dated bool) {
 }
 
 func (x *Exchange) addField(name, value string) {
-	if x.h2 != nil {
+	switch {
+	case x.h2 != nil:
 		addTo(x.h2.head, name, value)
-	} else {
+	case x.memory != nil:
+		x.memory.addField(name, value)
+	default:
 		x.out = appendField(x.out, name, value)
 	}
 }
@@ -144,10 +150,10 @@ func (x *Exchange) addField(name, value string) {
 func (x *Exchange) endHead(status int) {
 	x.answering = true
 	x.last = x.last || x.draining.Load() || x.account.wasShed()
-	if x.h2 != nil {
-		if x.last { // before the answer, on which the client may send its next request
-			x.h2.conn.goAway()
-		}
+	if x.h2 != nil && x.last { // before the answer, on which the client may send its next request
+		x.h2.conn.goAway()
+	}
+	if !x.inHTTP1() {
 		return
 	}
 	x.last = x.last || x.bodyUnread && !x.upload.isWhole()
@@ -171,12 +177,12 @@ func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out *piece
 	}
 	framed := x.h2 != nil || x.request.Header.IsHTTP11()
 	for _, field := range r.Header {
-		if framed && strings.EqualFold(field.Name, "Trailer") && httpguts.ValidHeaderFieldValue(field.Value) {
+		if framed && x.memory == nil && strings.EqualFold(field.Name, "Trailer") && httpguts.ValidHeaderFieldValue(field.Value) {
 			x.addField(field.Name, field.Value)
 			out.left = exchange.UnknownLength
 		}
 	}
-	if out.mayTrail && framed && x.h2 == nil {
+	if out.mayTrail && framed && x.inHTTP1() {
 		out.left = exchange.UnknownLength
 	}
 	switch {
@@ -194,7 +200,7 @@ func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out *piece
 		defer func() { x.resetOnClose(!x.answered) }()
 	case out.left != exchange.UnknownLength:
 		x.addField("Content-Length", strconv.FormatInt(out.left, 10))
-	case x.h2 == nil:
+	case x.inHTTP1():
 		x.addField("Transfer-Encoding", "chunked")
 		out.chunked = true
 	}
@@ -226,7 +232,7 @@ func (w *pieceWriter) copy(piece []byte, rest exchange.Body) error {
 			return err
 		}
 		if w.freesClient() {
-			w.early, w.ending = true, true
+			w.early, w.ending = true, w.x.memory == nil // a call in memory is answered only when its exchange returns
 			w.complete.Store(true)
 			return nil
 		}

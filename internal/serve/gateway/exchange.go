@@ -30,7 +30,8 @@ type connection struct {
 	unnamed   bool        // a proxy has left out the PROXY header that it owes
 	from      *calls.Conn // nil unless it carries an instance's calls
 	socket    rawio.Socket
-	h2        *h2Request // nil in HTTP/1; otherwise conn and account are this one request's
+	h2        *h2Request  // nil in HTTP/1; otherwise conn and account are this one request's
+	memory    *memoryCall // nil unless it is a call with no socket; conn and account are then its own too
 	hangUp    *hangUp
 	account   *account
 	owner     *share // of the account, between requests; nil for a trusted proxy
@@ -142,7 +143,9 @@ func (x *Exchange) release() {
 	exchanges.Put(x)
 }
 
-func (x *Exchange) chunked() bool { return x.h2 == nil && x.length == exchange.UnknownLength }
+func (x *Exchange) inHTTP1() bool { return x.h2 == nil && x.memory == nil }
+
+func (x *Exchange) chunked() bool { return x.inHTTP1() && x.length == exchange.UnknownLength }
 
 // moreArrived reports whether the client has sent on without waiting.
 func (x *Exchange) moreArrived() bool { return x.in.Buffered()+x.short.Buffered() > 0 }

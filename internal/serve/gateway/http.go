@@ -225,9 +225,12 @@ func (x *Exchange) encode(uri, host string, from sender, id abi.Field, spec *man
 			b.AddField(rawName, value)
 		}
 	}
-	if x.h2 != nil {
+	switch {
+	case x.h2 != nil:
 		x.h2.eachField(add)
-	} else {
+	case x.memory != nil:
+		x.memory.eachField(add)
+	default:
 		for name, value := range x.request.Header.AllInOrder() {
 			add(name, value)
 		}

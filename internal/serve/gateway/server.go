@@ -90,6 +90,9 @@ func (s *Server) Serve() {
 			s.listener = raw
 		}
 	}
+	if forCalls, ok := s.listener.(*calls.Listener); ok {
+		forCalls.ServeDirect(s.serveDirect)
+	}
 	s.serving.Go(s.accept)
 }
 

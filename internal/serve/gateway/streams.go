@@ -166,7 +166,7 @@ func (f *Function) expectsStreamRoom(x *Exchange, uri string) bool {
 func (f *Function) openStream(x *Exchange, uri string, client fair.Client, headBytes int) {
 	hangUp, upload := x.hangUp, x.upload
 	s := &openStream{
-		pool: f.pool, client: client, path: f.pathOf(uri), socket: x.h2 == nil, grace: f.spec.Load().StreamGrace,
+		pool: f.pool, client: client, path: f.pathOf(uri), socket: x.inHTTP1(), grace: f.spec.Load().StreamGrace,
 		fixed: x.account.lend() + pumpBytes + int64(headBytes), ofInstance: x.call != nil,
 	}
 	s.abort = func() {
