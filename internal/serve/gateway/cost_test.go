@@ -98,7 +98,7 @@ func keptClient(t *testing.T, s *Server, h2 bool) (order func()) {
 	}
 }
 
-// Three reads are a look that finds nothing, one that finds the request, and the read into a buffer that only then is taken.
+// Two reads are one that finds nothing, before the wait, and one that finds the request.
 func TestAKeptRequestCostsFewAllocationsAndSystemCalls(t *testing.T) {
 	spec, sold := bodiesUpTo(1<<20), abi.Response{Status: http.StatusOK, Header: []abi.Field{{Name: "Content-Type", Value: "application/json"}}, Body: []byte("{\"seat\":\"7\"}\n")}
 	for name, c := range map[string]struct {
@@ -118,7 +118,7 @@ func TestAKeptRequestCostsFewAllocationsAndSystemCalls(t *testing.T) {
 		for range orders {
 			order()
 		}
-		if reads, writes := counts.reads.Load(), counts.writes.Load(); reads > orders*7/2 || writes > orders+3 {
+		if reads, writes := counts.reads.Load(), counts.writes.Load(); reads > orders*5/2 || writes > orders+3 {
 			t.Errorf("%s: %d requests took %d reads and %d writes", name, orders, reads, writes)
 		}
 		if got := testing.AllocsPerRun(orders, keptClient(t, serve(t, handler), c.h2)); got > c.allocations && !detectsRaces() {

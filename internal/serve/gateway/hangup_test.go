@@ -75,8 +75,12 @@ func smallImage(t *testing.T) *image.Image {
 }
 
 func puppetPool(t *testing.T, spec manifest.Function, img *image.Image, instances int, invoked chan invocation) *dispatch.Pool {
+	return poolOf(t, puppet{invoked: invoked}, spec, img, instances)
+}
+
+func poolOf(t *testing.T, runs runtime.Runtime, spec manifest.Function, img *image.Image, instances int) *dispatch.Pool {
 	pool := dispatch.New(&dispatch.Node{
-		Runtime: puppet{invoked: invoked}, Room: dispatch.NewRoom(instances), Changed: func(string) {}, Log: func(event.Event) {},
+		Runtime: runs, Room: dispatch.NewRoom(instances), Changed: func(string) {}, Log: func(event.Event) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
 	}, spec.Name)
 	t.Cleanup(pool.Close)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -67,27 +68,42 @@ func (p *problem) writeWithRetry(x *Exchange, requestID abi.Field, seconds int) 
 		x.answer(abi.Response{Status: http.StatusOK}, append(p.forGRPC(mediaType, seconds), requestID)...)
 		return
 	}
-	header := append(make([]abi.Field, 0, 2), abi.Field{Name: "Content-Type", Value: "application/problem+json"})
-	if p.status == http.StatusTooManyRequests {
-		header = append(header, abi.Field{Name: "Retry-After", Value: strconv.Itoa(seconds)})
-	}
+	var body []byte
+	x.addStatus(p.status)
 	if x.h2 != nil && x.h2.ofHog {
-		x.answer(abi.Response{Status: p.status, Header: header[1:]}, requestID, abi.Field{Name: problemHeader, Value: p.code})
-		return
+		x.addField(problemHeader, p.code)
+	} else {
+		x.addField("Content-Type", "application/problem+json")
+		body = p.document(requestID.Value)
 	}
-	x.answer(abi.Response{Status: p.status, Header: header, Body: p.document(requestID.Value)}, requestID)
+	if p.status == http.StatusTooManyRequests {
+		x.addField("Retry-After", strconv.Itoa(seconds))
+	}
+	x.addField(requestID.Name, requestID.Value)
+	x.addField("Date", dateOf(time.Now()))
+	x.endAnswer(abi.Response{Status: p.status, Body: body}, nil)
 }
 
-// document is the problem in JSON. A flood is mostly refusals, and reflection would be a tenth of the gateway's work on each.
+// The refusals of which a flood is made are written out once, as far as the request's id.
+var openings = map[*problem][]byte{overloaded: overloaded.opening(), overShare: overShare.opening(), rateLimited: rateLimited.opening()}
+
+// document is the problem in JSON.
 func (p *problem) document(requestID string) []byte {
-	b := make([]byte, 0, 160+len(p.detail)+len(requestID))
+	opening := openings[p]
+	if opening == nil {
+		opening = p.opening()
+	}
+	b := make([]byte, 0, len(opening)+len(requestID)+len(`""}`+"\n"))
+	return append(appendJSON(append(b, opening...), requestID), "}\n"...)
+}
+
+func (p *problem) opening() (b []byte) {
 	b = appendJSON(append(b, `{"type":"about:blank","title":`...), http.StatusText(p.status))
 	b = strconv.AppendInt(append(b, `,"status":`...), int64(p.status), 10)
 	b = appendJSON(append(b, `,"code":`...), p.code)
 	b = appendJSON(append(b, `,"detail":`...), p.detail)
 	b = strconv.AppendBool(append(b, `,"may_have_run":`...), p.mayHaveRun)
-	b = appendJSON(append(b, `,"request_id":`...), requestID)
-	return append(b, "}\n"...)
+	return append(b, `,"request_id":`...)
 }
 
 func appendJSON(dst []byte, text string) []byte {

@@ -58,7 +58,17 @@ type Conn struct {
 	Socket
 	raw     syscall.RawConn
 	in, out transfer
+
+	// These are guarded by in.mu.
+	tryAhead func(fd uintptr) (done bool)
+	lent     *[aheadBytes]byte // nil unless Await has read something that Read has not taken
+	ahead    []byte            // the part of lent that is left
 }
+
+// aheadBytes holds most requests.
+const aheadBytes = 4 << 10
+
+var aheadBuffers = sync.Pool{New: func() any { return new([aheadBytes]byte) }}
 
 // A transfer is the call in progress in one direction. It lives in the Conn so
 // that a call allocates nothing.
@@ -66,7 +76,6 @@ type transfer struct {
 	mu    sync.Mutex
 	try   func(fd uintptr) (done bool)
 	data  []byte
-	flags int
 	now   bool // it does not wait
 	moved int
 	err   error
@@ -76,12 +85,12 @@ type transfer struct {
 func Wrap(socket Socket) *Conn {
 	raw, _ := socket.SyscallConn() // fails only for a zero value
 	c := &Conn{Socket: socket, raw: raw}
-	c.in.try, c.out.try = c.in.receive, c.out.send
+	c.in.try, c.out.try, c.tryAhead = c.in.receive, c.out.send, c.receiveAhead
 	return c
 }
 
 func (t *transfer) receive(fd uintptr) bool {
-	t.moved, t.err = Receive(fd, t.data, t.flags)
+	t.moved, t.err = Receive(fd, t.data, 0)
 	return t.err != unix.EAGAIN || t.now
 }
 
@@ -94,29 +103,61 @@ func (t *transfer) send(fd uintptr) bool {
 	return t.err != unix.EAGAIN
 }
 
-func (c *Conn) Read(p []byte) (int, error) {
-	if len(p) == 0 || len(p) > SmallBytes {
-		return c.Socket.Read(p)
-	}
-	return c.receive(p, 0, false)
-}
+func (c *Conn) Read(p []byte) (int, error) { return c.read(p, false) }
 
 // ReadNow is Read for a few bytes, and returns none rather than wait.
-func (c *Conn) ReadNow(p []byte) (int, error) { return c.receive(p, 0, true) }
+func (c *Conn) ReadNow(p []byte) (int, error) { return c.read(p, true) }
 
-// Await waits until there is something to read, so that an idle connection
-// needs no buffer. It fails as Read would.
+// Await waits until there is something to read, so that an idle connection needs no buffer. It fails as Read would.
+// It takes the first bytes out of the socket, where a look at them would cost as much, and keeps them for Read.
 func (c *Conn) Await() error {
-	_, err := c.receive(make([]byte, 1), unix.MSG_PEEK, false)
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	if c.lent != nil {
+		return nil
+	}
+	_, err := c.receive(c.tryAhead, nil, false)
 	return err
 }
 
-func (c *Conn) receive(p []byte, flags int, now bool) (int, error) {
+func (c *Conn) receiveAhead(fd uintptr) bool {
+	buffer := aheadBuffers.Get().(*[aheadBytes]byte)
+	c.in.data = buffer[:]
+	done := c.in.receive(fd)
+	if c.in.data = nil; c.in.moved > 0 {
+		c.lent, c.ahead = buffer, buffer[:c.in.moved]
+	} else {
+		aheadBuffers.Put(buffer)
+	}
+	return done
+}
+
+func (c *Conn) read(p []byte, now bool) (int, error) {
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	switch {
+	case c.lent != nil:
+		return c.takeAhead(p), nil
+	case len(p) == 0 || len(p) > SmallBytes:
+		return c.Socket.Read(p)
+	}
+	return c.receive(c.in.try, p, now)
+}
+
+func (c *Conn) takeAhead(p []byte) int {
+	n := copy(p, c.ahead)
+	if c.ahead = c.ahead[n:]; len(c.ahead) == 0 {
+		aheadBuffers.Put(c.lent)
+		c.lent, c.ahead = nil, nil
+	}
+	return n
+}
+
+// receive is called with in.mu held.
+func (c *Conn) receive(try func(fd uintptr) bool, p []byte, now bool) (int, error) {
 	t := &c.in
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.data, t.flags, t.now, t.moved = p, flags, now, 0
-	err := c.raw.Read(t.try)
+	t.data, t.now, t.moved = p, now, 0
+	err := c.raw.Read(try)
 	if err == nil && t.err == nil && t.moved == 0 {
 		err = io.EOF
 	} else if t.err == unix.EAGAIN {
