@@ -28,6 +28,8 @@ func main() {
 	routes.HandleFunc("/quiet", quiet)
 	routes.HandleFunc("/half", half)
 	routes.HandleFunc("/zeros", zeros)
+	routes.HandleFunc("/sink", func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
+	routes.HandleFunc("/events", events)
 	server := &http.Server{Addr: os.Args[1], Handler: routes, Protocols: new(http.Protocols)}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -48,6 +50,16 @@ func quiet(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, "data: hello\n\n")
 	w.(http.Flusher).Flush()
 	<-r.Context().Done()
+}
+
+// events sends n, each in a write of its own.
+func events(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "text/event-stream")
+	for left, _ := strconv.Atoi(r.FormValue("n")); left > 0; left-- {
+		fmt.Fprintf(w, "data: %d seats are left\n\n", left)
+		w.(http.Flusher).Flush()
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func zeros(w http.ResponseWriter, r *http.Request) {
