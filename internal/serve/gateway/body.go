@@ -70,6 +70,14 @@ func (x *Exchange) readBody(limit int) *problem {
 	return problemOfBody(err)
 }
 
+// skipArrivedBody drops a body that nobody wants if it is all in the buffer, so that the connection can go on.
+func (x *Exchange) skipArrivedBody() {
+	if x.inHTTP1() && x.length > 0 && x.length <= int64(x.in.Buffered()) {
+		_, _ = x.in.Discard(int(x.length)) // which need not read
+		x.bodyUnread = false
+	}
+}
+
 // inviteBody comes before the first read of a body.
 func (x *Exchange) inviteBody() {
 	x.account.beginBody()

@@ -27,7 +27,7 @@ const (
 // Handle serves /function/<name>/<path>, the functions' own host names, and the
 // health checks.
 func (g *Gateway) Handle(x *Exchange) {
-	id := abi.Field{Name: requestIDHeader, Value: g.idPrefix + strconv.FormatUint(g.lastID.Add(1), 10)}
+	id := abi.Field{Name: requestIDHeader, Value: string(strconv.AppendUint(append(make([]byte, 0, 40), g.idPrefix...), g.lastID.Add(1), 10))}
 	defer func() {
 		if bug := recover(); bug != nil {
 			panics.Report(nil, "the request "+id.Value, bug)
@@ -43,6 +43,7 @@ func (g *Gateway) Handle(x *Exchange) {
 	hidden := f != nil && x.from == nil && f.hides(rest)
 	if x.unreadable == nil && x.from == nil && (isHealthCheck(uri) || !ok || f == nil || hidden || f.lacksWebSocket(x)) {
 		defer x.account.assign(x.owner)
+		x.skipArrivedBody()
 		g.paceOwnAnswer(x, host)
 	}
 	switch {
