@@ -130,15 +130,19 @@ end:	d_step {
 
 /*
  * The transaction of Catalog.Reclaim and Catalog.RemoveNode. A guard on a prefix
- * misses deleted keys, so it watches the victim's receipts too.
+ * misses deleted keys, so it watches the victim's receipts too. Some rights may be
+ * bequeathed to the node that is neither of the two.
  */
-proctype Reclaim(byte heir, victim, count, seenHeir, seenRights, seenReceipts) {
+#define third(n, victim) ((3 - n - victim) % 3)
+proctype Reclaim(byte heir, victim, count, bequest, seenHeir, seenRights, seenReceipts, seenThird) {
 end:	d_step {
-		holderRev[heir] == seenHeir && rightsRev[victim] == seenRights && sameReceipts ->
+		holderRev[heir] == seenHeir && rightsRev[victim] == seenRights && sameReceipts &&
+		(bequest == 0 || memberRev[third(heir, victim)] == seenThird) ->
 		owned[victim] = 0;
 		holder[victim] = NOBODY; holderRev[victim]++; rightsRev[victim]++;
 		barred[victim] = true; memberRev[victim]++;
-		addParcel(heir, count)
+		addParcel(heir, count - bequest);
+		addParcel(third(heir, victim), bequest)
 	}
 }
 
@@ -152,7 +156,7 @@ end:	d_step {
 
 /* A node fences another, whatever that one is doing: the reasons to spare it are not needed for the quota. */
 proctype Fence(byte n, victim, who) {
-	byte since;
+	byte since, bequest;
 #ifndef FLAW_FENCE_BEGINS_AFTER_THE_COMMAND
 	since = holderRev[victim]; /* Catalog.Begin */
 #endif
@@ -164,7 +168,8 @@ proctype Fence(byte n, victim, who) {
 #endif
 end:	atomic {
 		speaksFor(n) && process[n] == who && sameVictim && !barred[victim] ->
-		run Reclaim(n, victim, sum(owned[victim]), holderRev[n], rightsRev[victim], receiptsRev[victim])
+		select(bequest : 0 .. (NODES == 3 && !barred[third(n, victim)] -> sum(owned[victim]) : 0));
+		run Reclaim(n, victim, sum(owned[victim]), bequest, holderRev[n], rightsRev[victim], receiptsRev[victim], memberRev[third(n, victim)])
 	}
 }
 

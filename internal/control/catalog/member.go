@@ -8,11 +8,11 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/forktree/forktree/internal/plan/fencing"
+	"github.com/forktree/forktree/internal/sys/poll"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A Member is a node that has joined and has not been removed. It may be dead.
@@ -141,8 +141,8 @@ func (c *Catalog) Leave(ctx context.Context, heirs []string) error {
 }
 
 // removal must be guarded by rightsKeys.
-func removal(r *reading, node, heir string) []clientv3.Op {
-	return append(moveRights(r, node, heir), clientv3.OpDelete(memberKey(node)), clientv3.OpDelete(vouchKey(node)))
+func removal(r *reading, node, heir string, will ...fencing.Bequest) []clientv3.Op {
+	return append(moveRights(r, node, heir, will...), clientv3.OpDelete(memberKey(node)), clientv3.OpDelete(vouchKey(node)))
 }
 
 // nodeChange is a change to a node's service. A restart counts as one too.

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/plan/fencing"
 )
 
 // A Holding is a node's part of the ledger.
@@ -65,17 +67,25 @@ func (c *Catalog) Incarnation(ctx context.Context, node string) (int64, error) {
 // vouches that the node's machine has been off at some moment since it read the
 // incarnation. If that has changed, the node may be running again, and Reclaim
 // returns ErrConflict.
-func (c *Catalog) Reclaim(ctx context.Context, node string, incarnation int64) error {
-	return c.updateOnce(ctx, append(rightsKeys(node), holderKey(node)), func(r *reading) ([]clientv3.Op, error) {
+//
+// The will is carried out as far as the node has the rights, and its heirs may take them.
+func (c *Catalog) Reclaim(ctx context.Context, node string, incarnation int64, will ...fencing.Bequest) error {
+	keys := append(rightsKeys(node), holderKey(node))
+	for _, b := range will {
+		if key := memberKey(b.Heir); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return c.updateOnce(ctx, keys, func(r *reading) ([]clientv3.Op, error) {
 		member, err := decodeJSON[Member](r.get(memberKey(node)))
 		if err != nil || node == c.self.Name || r.get(holderKey(node)).GetModRevision() != incarnation {
 			return nil, fmt.Errorf("node %s: %w", node, ErrConflict)
 		}
 		if member.Temporary {
-			return removal(r, node, c.self.Name), nil
+			return removal(r, node, c.self.Name, will...), nil
 		}
 		member.Fenced = true
-		return append(moveRights(r, node, c.self.Name), put(memberKey(node), member)), nil
+		return append(moveRights(r, node, c.self.Name, will...), put(memberKey(node), member)), nil
 	})
 }
 
@@ -85,12 +95,12 @@ func rightsKeys(node string) []string {
 	return []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node)}
 }
 
-// moveRights gives a node's rights to an heir, and lets no process write in its
+// moveRights gives a node's rights to an heir, but for what a will bequeaths, and lets no process write in its
 // name until one registers again.
 //
 // It is one transaction for any number of functions. etcd limits the operations at each
 // level of one, so the new parcels go in nested groups.
-func moveRights(r *reading, node, heir string) []clientv3.Op {
+func moveRights(r *reading, node, heir string, will ...fencing.Bequest) []clientv3.Op {
 	prefix, holder := rightsPrefix(node), holderKey(node)
 	writes := []clientv3.Op{
 		evict(node), clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
@@ -103,8 +113,19 @@ func moveRights(r *reading, node, heir string) []clientv3.Op {
 		held[parcel.Function] += parcel.Count
 	}
 	var parcels []clientv3.Op
+	give := func(function, to string, count int) {
+		if count = min(count, held[function]); count > 0 {
+			held[function] -= count
+			parcels = append(parcels, put(parcelKey(to, function, newID()), count))
+		}
+	}
+	for _, b := range will {
+		if b.Heir != node && r.mayRun(b.Heir) && !r.drains(b.Heir) {
+			give(b.Function, b.Heir, b.Count)
+		}
+	}
 	for function, count := range held {
-		parcels = append(parcels, put(parcelKey(heir, function, newID()), count))
+		give(function, heir, count)
 	}
 	for group := range slices.Chunk(parcels, 100) {
 		writes = append(writes, clientv3.OpTxn(nil, group, nil))

@@ -2,12 +2,15 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/plan/fencing"
 )
 
 func TestReclaimTakesOnlyTheIncarnationThatWasFenced(t *testing.T) {
@@ -59,6 +62,37 @@ func TestReclaimTakesOnlyTheIncarnationThatWasFenced(t *testing.T) {
 		t.Fatalf("after its return the view has %+v", b.View())
 	}
 	must(t, a.Give(ctx, "f", spend, 3, map[string]int{"b": 3}))
+}
+
+func TestAWillMakesNoRightAndGivesNoneToAFencedNode(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 1, 0).start(), patient(t)
+	lead, dead, off := c.join("lead"), c.join("dead"), c.join("off")
+	c.join("heir")
+	c.join("greedy")
+	reclaim := func(node client, name string, will ...fencing.Bequest) map[string]int {
+		incarnation, err := lead.Incarnation(ctx, name)
+		must(t, err)
+		node.stop()
+		must(t, lead.Reclaim(ctx, name, incarnation, will...))
+		holdings, err := lead.Holdings(ctx)
+		must(t, err)
+		rights := map[string]int{}
+		for node, holding := range holdings {
+			rights[node] = holding.Rights["f"]
+		}
+		return rights
+	}
+	to := func(heir string, count int) fencing.Bequest {
+		return fencing.Bequest{Function: "f", Heir: heir, Count: count}
+	}
+	off.publish(t, 9)
+	if got := reclaim(off, "off", to("dead", 7), to("off", 1), to("nobody", 1)); !maps.Equal(got, map[string]int{"dead": 7, "lead": 2}) {
+		t.Fatalf("the first will leaves %v", got)
+	}
+	if got := reclaim(dead, "dead", to("off", 1), to("heir", 3), to("greedy", 99)); !maps.Equal(got, map[string]int{"heir": 3, "greedy": 4, "lead": 2}) {
+		t.Fatalf("the second will leaves %v", got)
+	}
 }
 
 func TestEtcdSparesAVoterOnlyWhileBothOthersAreSound(t *testing.T) {

@@ -25,14 +25,7 @@ import (
 )
 
 const (
-	lookPeriod = 100 * time.Millisecond
-	// settleTime is how long rights may seem to be missing while they change hands.
-	settleTime = 400 * time.Millisecond
-	// Rounds of probes begin this far apart while demand needs the rights, and while it
-	// does not. Those slow rounds let a spike find the silence long enough already.
-	urgentPause, calmPause = 200 * time.Millisecond, 5 * time.Second
-	// sweepPause is the least time between two probes of every holder in the fleet.
-	sweepPause      = 2 * time.Second
+	lookPeriod      = fencing.LookPeriod
 	catalogPatience = 2 * time.Second
 )
 
@@ -84,7 +77,7 @@ func Run(ctx context.Context, config Config) {
 	go w.watchNeighbours(ctx)
 	ticker := time.NewTicker(lookPeriod)
 	defer ticker.Stop()
-	var wholeAt, probedAt time.Time
+	var pace fencing.Pace
 	for {
 		select {
 		case <-ticker.C:
@@ -99,19 +92,18 @@ func Run(ctx context.Context, config Config) {
 		case <-ctx.Done():
 			return
 		}
-		missing, urgent := fencing.Missing(w.Supplies())
-		pause := calmPause
-		if urgent {
-			pause = urgentPause
-		}
-		if !missing {
-			wholeAt = time.Now()
+		switch step := pace.Look(w.now(), w.Supplies(), w.reach); step {
+		case fencing.Wait:
+		case fencing.Whole:
 			w.fencer.Forget()
-		} else if time.Since(wholeAt) > settleTime && time.Since(probedAt) > pause {
-			probedAt = time.Now()
+		case fencing.Sweep, fencing.Probe:
+			if step == fencing.Sweep {
+				w.sweptAt = time.Time{}
+			}
 			if err := w.round(ctx); err != nil {
 				w.Log.Debug("cannot tell where the missing rights are", "err", err)
 				w.fencer.Forget()
+				pace.Failed()
 			}
 		}
 	}
@@ -124,18 +116,51 @@ func (w *watcher) round(ctx context.Context) error {
 	}
 	began := w.now()
 	suspects := w.probe(ctx, candidates, holdings)
-	decisions := w.fencer.Review(began, w.now(), w.reach(), w.Supplies(), suspects)
+	supplies := w.Supplies()
+	decisions := w.fencer.Review(began, w.now(), w.reach(), supplies, suspects)
 	known := w.fencer.Suspects()
 	maps.DeleteFunc(w.reachedBy, func(node, _ string) bool { return !slices.Contains(known, node) })
-	canvass := sync.OnceValue(func() map[string]string { return w.canvassFleet(ctx, decisions, known) })
+	shared := inquiry{
+		canvass: sync.OnceValue(func() map[string]string { return w.canvassFleet(ctx, decisions, known) }),
+		wills:   sync.OnceValue(func() map[string][]fencing.Bequest { return w.drawWills(ctx, decisions, supplies, known) }),
+	}
 	for _, decision := range decisions {
 		if decision.Action == fencing.Spare {
 			w.tell(event.NotFenced, decision.Suspect, decision.Reason, 0)
 		} else {
-			go w.carryOut(ctx, decision, canvass)
+			go w.carryOut(ctx, decision, shared)
 		}
 	}
 	return nil
+}
+
+// An inquiry is what the decisions of one round share. Each part is made when it is first needed.
+type inquiry struct {
+	canvass func() map[string]string            // see canvassFleet
+	wills   func() map[string][]fencing.Bequest // see drawWills
+}
+
+// drawWills says where the rights of each node that is to be fenced should go. If the ledger cannot be read they go to the lead.
+func (w *watcher) drawWills(ctx context.Context, decisions []fencing.Decision, supplies map[string]fencing.Supply, suspects []string) map[string][]fencing.Bequest {
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	holdings, err := w.Catalog.Holdings(ctx)
+	if err != nil {
+		return nil
+	}
+	var heirs []fencing.Heir
+	for _, m := range w.Catalog.View().Members {
+		if !m.Draining && !slices.Contains(suspects, m.Name) {
+			heirs = append(heirs, fencing.Heir{Node: m.Name, Room: m.Room, Rights: holdings[m.Name].Rights})
+		}
+	}
+	wills := map[string][]fencing.Bequest{}
+	for _, d := range decisions {
+		if d.Action != fencing.Spare {
+			wills[d.Node] = fencing.Bequeath(d.Rights, supplies, heirs)
+		}
+	}
+	return wills
 }
 
 func (w *watcher) reach() fencing.Reach {
@@ -164,7 +189,7 @@ func (w *watcher) candidates(ctx context.Context, rights ledger) (nodes []string
 		return nil, nil, err
 	}
 	known := slices.DeleteFunc(w.fencer.Suspects(), func(node string) bool { return holdings[node].Rights == nil })
-	if w.explain(known, holdings) || time.Since(w.sweptAt) <= sweepPause {
+	if w.explain(known, holdings) || time.Since(w.sweptAt) <= fencing.SweepPause {
 		return known, holdings, nil
 	}
 	if holdings, err = rights.Holdings(ctx); err != nil {
@@ -191,9 +216,9 @@ func (w *watcher) explain(suspects []string, holdings map[string]catalog.Holding
 	return true
 }
 
-func (w *watcher) carryOut(ctx context.Context, d fencing.Decision, canvass func() map[string]string) {
+func (w *watcher) carryOut(ctx context.Context, d fencing.Decision, round inquiry) {
 	began := time.Now()
-	err := w.fence(ctx, d, canvass)
+	err := w.fence(ctx, d, round)
 	if err != nil {
 		w.tell(event.NotFenced, d.Suspect, err.Error(), time.Since(began))
 	} else {
@@ -216,8 +241,8 @@ type reachedError struct{ by string }
 
 func (e reachedError) Error() string { return "it still answers " + e.by }
 
-// fence carries out a decision. canvass is canvassFleet, shared by the decisions of one round.
-func (w *watcher) fence(ctx context.Context, d fencing.Decision, canvass func() map[string]string) error {
+// fence carries out a decision.
+func (w *watcher) fence(ctx context.Context, d fencing.Decision, round inquiry) error {
 	member, listed := w.Catalog.View().Member(d.Node)
 	if !listed {
 		return errMovedOn
@@ -229,14 +254,14 @@ func (w *watcher) fence(ctx context.Context, d fencing.Decision, canvass func() 
 	if d.Action == fencing.PowerOff {
 		go w.keepProbing(looking, member, func() { stopLooking(errBack) })
 		began := time.Now()
-		go canvass()
+		go round.canvass()
 		// Counting the pauses keeps this node's own freeze from passing for the wait.
-		for range probePatience / lookPeriod {
+		for range fencing.LastLook / lookPeriod {
 			poll.Sleep(looking, lookPeriod)
 		}
 		if looking.Err() == nil {
-			heldUp := time.Since(began) > 2*probePatience
-			if by := canvass()[d.Node]; by != "" {
+			heldUp := time.Since(began) > 2*fencing.LastLook
+			if by := round.canvass()[d.Node]; by != "" {
 				return reachedError{by}
 			}
 			if heldUp && looking.Err() == nil {
@@ -244,6 +269,7 @@ func (w *watcher) fence(ctx context.Context, d fencing.Decision, canvass func() 
 			}
 		}
 	}
+	go round.wills()
 	// This also shows that etcd has a quorum now, and not only before the probes.
 	asking, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
@@ -263,7 +289,7 @@ func (w *watcher) fence(ctx context.Context, d fencing.Decision, canvass func() 
 		return err
 	}
 	// The command's word holds for good, so this may wait out any outage of etcd.
-	if err = w.Catalog.Reclaim(ctx, d.Node, incarnation); errors.Is(err, catalog.ErrConflict) {
+	if err = w.Catalog.Reclaim(ctx, d.Node, incarnation, round.wills()[d.Node]...); errors.Is(err, catalog.ErrConflict) {
 		return errMovedOn
 	}
 	return err

@@ -22,7 +22,10 @@ import (
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-func nobodyReaches() map[string]string { return nil }
+var nobodyReaches = inquiry{
+	canvass: func() map[string]string { return nil },
+	wills:   func() map[string][]fencing.Bequest { return nil },
+}
 
 // The decision rests on probes that were sent into a cut, and waited there until they timed out.
 func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {

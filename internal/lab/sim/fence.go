@@ -9,12 +9,8 @@ import (
 	rules "github.com/forktree/forktree/internal/plan/node"
 )
 
-// These, and the behaviour in this file, mirror package fence.
-const (
-	fenceLook, fenceSettle = 100 * time.Millisecond, 400 * time.Millisecond
-	urgentPause, calmPause = 200 * time.Millisecond, 5 * time.Second
-	probePatience          = time.Second
-)
+// probePatience, and the behaviour in this file, mirror package fence.
+const probePatience = time.Second
 
 const (
 	// longestCommand bounds each half of a fencing command: until the power is off, and until it says so.
@@ -26,15 +22,15 @@ const (
 // A fenceWatcher is one node's part in fencing.
 type fenceWatcher struct {
 	*node
-	fencer            fencing.Fencer
-	wholeAt, probedAt time.Duration
-	probing           bool
+	fencer  fencing.Fencer
+	pace    fencing.Pace
+	probing bool
 }
 
 func (n *node) watchForDeadNodes() {
 	if patience := n.Scenario.Fleet.FenceAfter; patience > 0 {
 		w := &fenceWatcher{node: n, fencer: fencing.Fencer{Patience: patience, CanPowerOff: true}}
-		n.every(fenceLook, n, w.look)
+		n.every(fencing.LookPeriod, n, w.look)
 	}
 }
 
@@ -63,17 +59,16 @@ func (w *fenceWatcher) reach() fencing.Reach {
 }
 
 func (w *fenceWatcher) look() bool {
-	missing, urgent := fencing.Missing(w.supplies())
-	pause := calmPause
-	if urgent {
-		pause = urgentPause
+	if w.probing {
+		return true
 	}
-	switch {
-	case w.probing:
-	case !missing || w.unconfirmed || !w.reachesLedger(w.machine):
-		w.wholeAt = w.now
+	switch step := w.pace.Look(w.age(), w.supplies(), w.reach); {
+	case step == fencing.Whole:
 		w.fencer.Forget()
-	case w.now > w.wholeAt+fenceSettle && w.now > w.probedAt+pause:
+	case w.unconfirmed || !w.reachesLedger(w.machine):
+		w.fencer.Forget()
+		w.pace.Failed()
+	case step != fencing.Wait:
 		w.probe()
 	}
 	return true
@@ -84,13 +79,7 @@ func (w *fenceWatcher) probe() {
 	var holders []fencing.Suspect
 	took := time.Duration(0)
 	for _, m := range w.world.machines {
-		rights := map[string]int{}
-		for _, f := range w.functions {
-			if held := f.heldBy(m); held > 0 {
-				rights[f.Name] = held
-			}
-		}
-		if len(rights) > 0 && m != w.machine {
+		if rights := w.rightsOf(m); len(rights) > 0 && m != w.machine {
 			holders = append(holders, fencing.Suspect{Node: m.name, Incarnation: m.incarnation, Rights: rights})
 			if took = max(took, 3*w.roundTrip(m)); reply(m, w.joined(w.machine, m)) == fencing.Silent {
 				took = max(took, probePatience)
@@ -98,7 +87,7 @@ func (w *fenceWatcher) probe() {
 		}
 	}
 	began := w.age()
-	w.probing, w.probedAt = true, w.now
+	w.probing = true
 	w.after(took, func() {
 		w.probing = false
 		var suspects []fencing.Suspect
@@ -107,12 +96,33 @@ func (w *fenceWatcher) probe() {
 				suspects = append(suspects, s)
 			}
 		}
-		for _, d := range w.fencer.Review(began, w.age(), w.reach(), w.supplies(), suspects) {
+		supplies, heirs := w.supplies(), w.heirs(suspects)
+		for _, d := range w.fencer.Review(began, w.age(), w.reach(), supplies, suspects) {
 			if d.Action != fencing.Spare {
-				w.carryOut(d.Suspect)
+				will := fencing.Bequeath(d.Rights, supplies, heirs)
+				w.after(fencing.LastLook, func() { w.carryOut(d.Suspect, will) })
 			}
 		}
 	})
+}
+
+func (w *fenceWatcher) heirs(suspects []fencing.Suspect) (heirs []fencing.Heir) {
+	for _, m := range w.world.machines {
+		if !m.refusesRights() && !slices.ContainsFunc(suspects, func(s fencing.Suspect) bool { return s.Node == m.name }) {
+			heirs = append(heirs, fencing.Heir{Node: m.name, Room: w.Scenario.Fleet.InstancesPerNode, Rights: w.rightsOf(m)})
+		}
+	}
+	return heirs
+}
+
+func (w *world) rightsOf(m *machine) map[string]int {
+	rights := map[string]int{}
+	for _, f := range w.functions {
+		if held := f.heldBy(m); held > 0 {
+			rights[f.Name] = held
+		}
+	}
+	return rights
 }
 
 func reply(m *machine, reached bool) fencing.Reply {
@@ -141,9 +151,14 @@ func (w *fenceWatcher) examine(s fencing.Suspect) fencing.Suspect {
 	return s
 }
 
-func (w *fenceWatcher) carryOut(s fencing.Suspect) {
+func (w *fenceWatcher) carryOut(s fencing.Suspect, will []fencing.Bequest) {
 	m := w.named[s.Node]
 	done := func() { w.fencer.Done(w.age(), s.Node) }
+	if last := w.examine(s); last.Peer == fencing.Answered || last.Gateway == fencing.Answered || slices.Contains(last.Witnesses, fencing.Answered) {
+		done()
+		w.fencer.Heard(s.Node)
+		return
+	}
 	if !w.reachesLedger(w.machine) || m.incarnation != s.Incarnation {
 		done()
 		return
@@ -155,7 +170,7 @@ func (w *fenceWatcher) carryOut(s fencing.Suspect) {
 	// The order to power off outlives a lead that dies or freezes.
 	w.world.after(delay(), func() {
 		w.powerOff(m)
-		w.after(delay(), func() { w.transact(func() { w.reclaim(m, s.Incarnation) }, done) })
+		w.after(delay(), func() { w.transact(func() { w.reclaim(m, s.Incarnation, will...) }, done) })
 	})
 }
 
@@ -172,7 +187,7 @@ func (w *world) powerOff(m *machine) {
 }
 
 // reclaim is Catalog.Reclaim.
-func (n *node) reclaim(from *machine, incarnation int64) {
+func (n *node) reclaim(from *machine, incarnation int64, will ...fencing.Bequest) {
 	if from.incarnation != incarnation {
 		return
 	}
@@ -181,6 +196,12 @@ func (n *node) reclaim(from *machine, incarnation int64) {
 	for _, f := range n.functions {
 		held := f.heldBy(from)
 		f.parcels[from.index] = nil
+		for _, b := range will {
+			if heir := n.named[b.Heir]; b.Function == f.Name && !heir.refusesRights() {
+				n.grant(f, heir, min(b.Count, held))
+				held -= min(b.Count, held)
+			}
+		}
 		n.grant(f, n.machine, held)
 		n.auditRights(f)
 	}

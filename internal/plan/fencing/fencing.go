@@ -16,6 +16,9 @@ import (
 const (
 	// DefaultPatience outlasts a restart of the node's process.
 	DefaultPatience = 3 * time.Second
+	// LastLook is how long a node is probed without a pause between the decision to power it off and the command.
+	// It is the end of the patience.
+	LastLook = time.Second
 	// leastProbes keeps the prober's own freeze from passing for another node's silence.
 	leastProbes = 3
 	// longestRound is above all the timeouts of a round of probes. What a longer one found is out of date.
@@ -109,6 +112,18 @@ type silence struct {
 	told        string // the last reason to spare it
 }
 
+// due counts the last look, or the command that only looks, as one more probe.
+func (q *silence) due(now, patience time.Duration, action Action) bool {
+	probes := q.probes
+	if action != Spare {
+		probes++
+	}
+	if action == PowerOff {
+		patience -= LastLook
+	}
+	return probes >= leastProbes && now >= max(q.since+patience, q.retryAt)
+}
+
 // Review takes a round of probes that ran from began to now, while etcd had a
 // quorum. It fences no more nodes than the shortages need, the largest holders first.
 func (f *Fencer) Review(began, now time.Duration, reach Reach, supplies map[string]Supply, suspects []Suspect) (decisions []Decision) {
@@ -148,10 +163,10 @@ func (f *Fencer) Review(began, now time.Duration, reach Reach, supplies map[stri
 		if f.running[s.Node] || len(f.running) >= mostAtOnce || relief(s) == 0 {
 			continue
 		}
-		if due := quiet.probes >= leastProbes && now >= max(quiet.since+f.Patience, quiet.retryAt); !due && !s.selling() {
+		action, reason := f.choose(s, reach)
+		if !quiet.due(now, f.Patience, action) && !s.selling() {
 			continue
 		}
-		action, reason := f.choose(s, reach)
 		if action != Spare {
 			f.running[s.Node] = true
 			expect(s)

@@ -18,6 +18,8 @@ import (
 //	    NODE RIGHTS [incarnation=N] [peer=R] [gateway=R] [witness=R]... [reached-by=NODE] [etcd=WHY]
 //	done node=NODE
 //	heard node=NODE
+//
+// A command's time is when it would start.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var f *Fencer
@@ -47,7 +49,11 @@ func TestScenarios(t *testing.T) {
 				for range rounds {
 					now += each
 					for _, decision := range f.Review(now-each, now, reach, map[string]Supply{"f": supply}, parseSuspects(d.Input)) {
-						fmt.Fprintln(&out, strings.TrimSpace(fmt.Sprint(now, ": ", decision.Action, " ", decision.Node, " ", decision.Reason)))
+						at := now
+						if decision.Action == PowerOff {
+							at += LastLook
+						}
+						fmt.Fprintln(&out, strings.TrimSpace(fmt.Sprint(at, ": ", decision.Action, " ", decision.Node, " ", decision.Reason)))
 					}
 				}
 			case "done":
