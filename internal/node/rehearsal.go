@@ -31,7 +31,7 @@ func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
 	view := n.catalog.View()
 	self, _ := view.Member(n.Name)
 	reading := rehearsal.Reading{
-		Node: n.Name, Machine: self.Machine, Cores: n.loop.machine.Count(), IdleCores: *n.loop.idleCores.Load(),
+		Node: n.Name, Site: self.Site, Room: self.Room, Machine: self.Machine, Cores: n.loop.machine.Count(), IdleCores: *n.loop.idleCores.Load(),
 		RoomFree: n.loop.shared.Room.Free(), Draining: n.drainer.reached(rules.Replacing),
 		Functions: map[string]rehearsal.FunctionReading{},
 		Gateway:   &rehearsal.Gateway{URL: "http://" + fromThisMachine(n.GatewayListen), Certificates: n.certificates.Leaves()},
@@ -49,6 +49,7 @@ func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
 			Rights: status.Rights, Ready: status.Ready, Starting: status.Live - status.Ready, Queued: status.Queued,
 			Arriving: status.Copy == plan.Arriving, Full: ceiling != nil && status.Live >= *ceiling, Failure: status.LastFailure,
 			UsedCores: status.Usage.Cores, StartTime: status.StartTime, RunTime: f.pool.RunTime(), Places: status.Ready * spec.Lanes(),
+			Hold: status.Service,
 			Counters: rehearsal.Counters{
 				Entered: counters.Entered, Answered: counters.Answered, Dropped: counters.Refused + counters.Failed,
 				Failed: counters.Failed, Time: counters.RequestTime,

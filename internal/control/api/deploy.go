@@ -64,6 +64,9 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
 		warn(warning)
 	}
+	if advice := s.lostSiteAdvice(ctx, fn.Name); advice != "" {
+		progress.send(runtime.Note{Text: advice})
+	}
 	return progress.finish(describeRevision(published, published.Generation))
 }
 

@@ -1,8 +1,9 @@
 package api
 
 import (
+	"context"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
@@ -14,16 +15,9 @@ import (
 func sitesOf(view *catalog.View, nodes []*apiv1.NodeStatusResponse, function string) (sites readiness.Sites) {
 	for _, node := range nodes {
 		member, _ := view.Member(node.Name)
-		if node.Draining {
-			continue
+		if state := node.Functions[function]; !node.Draining {
+			sites = sites.With(member.Site, fitting(member, state), state.GetOffered())
 		}
-		at := slices.IndexFunc(sites, func(s readiness.Site) bool { return s.Name == member.Site })
-		if at < 0 {
-			at, sites = len(sites), append(sites, readiness.Site{Name: member.Site})
-		}
-		sites[at].Nodes++
-		sites[at].Room += fitting(member, node.Functions[function])
-		sites[at].Requests += node.Functions[function].GetOffered()
 	}
 	return sites
 }
@@ -45,8 +39,44 @@ func (c census) addLostSite(list []*apiv1.Readiness) {
 		}
 		stranded := strandedOf(c.status, r.Function)
 		loss := sites.Lose(int(r.Quota), stranded, int(r.Quota)-stranded)
-		r.LostSite = &apiv1.LostSite{Site: loss.Site, Surviving: int32(loss.Surviving), QuotaNeeded: int32(loss.QuotaNeeded), Text: loss.String()}
+		loss.Hold = holdOf(c.status.Nodes, r.Function)
+		r.LostSite = &apiv1.LostSite{
+			Site: loss.Site, Surviving: int32(loss.Surviving), QuotaNeeded: int32(loss.QuotaNeeded), RateEach: loss.RateEach(), Text: loss.String(),
+		}
 	}
+}
+
+// holdOf is the mean of what the nodes have measured, by the requests that each has run.
+func holdOf(nodes []*apiv1.NodeStatusResponse, function string) time.Duration {
+	var sum, requests float64
+	for _, node := range nodes {
+		state := node.Functions[function]
+		if hold := state.GetReadiness().GetHold().AsDuration(); hold > 0 {
+			sum, requests = sum+float64(hold)*float64(state.Executed), requests+float64(state.Executed)
+		}
+	}
+	return time.Duration(sum / max(requests, 1))
+}
+
+// adviceWait is how long a deploy waits for the nodes' figures. It does without if any is silent.
+const adviceWait = 500 * time.Millisecond
+
+// lostSiteAdvice is what status says of a function's quota and a lost site, or "".
+func (s *Server) lostSiteAdvice(ctx context.Context, function string) string {
+	view := s.config.Catalog.View()
+	if len(membersBySite(view)) < 2 {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, adviceWait)
+	defer cancel()
+	nodes, silent := s.statusesOf(ctx, view.Members, function)
+	sites, quota := sitesOf(view, nodes, function), view.Functions[function].Spec.Quota
+	if len(silent) > 0 || len(sites) < 2 {
+		return ""
+	}
+	loss := sites.Lose(quota, 0, quota)
+	loss.Hold = holdOf(nodes, function)
+	return fmt.Sprintf("with a quota of %d, %s", quota, loss)
 }
 
 // addTogether adds to each function's estimate its part of the room, which the estimates all count on.

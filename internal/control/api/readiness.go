@@ -57,6 +57,6 @@ func (c census) readiness() (list []*apiv1.Readiness) {
 func describeReadiness(r readiness.Node) *apiv1.NodeReadiness {
 	return &apiv1.NodeReadiness{
 		Ready: int32(r.Ready), Most: int32(r.Most), InMemory: r.InMemory, Stored: r.Stored,
-		Start: durationpb.New(r.Start), Copy: durationpb.New(r.Copy), Load: durationpb.New(r.Load),
+		Start: durationpb.New(r.Start), Copy: durationpb.New(r.Copy), Load: durationpb.New(r.Load), Hold: durationpb.New(r.Hold),
 	}
 }

@@ -1,16 +1,20 @@
 package rehearsal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/readiness"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
 // A Reading is what one node says of itself, and of the functions in a rehearsal.
 type Reading struct {
 	Node      string  `json:"node"`
+	Site      string  `json:"site,omitempty"`
+	Room      int     `json:"room,omitempty"`
 	Machine   string  `json:"machine"` // the same for nodes that share cores
 	Cores     float64 `json:"cores"`
 	IdleCores float64 `json:"idle_cores"`
@@ -38,7 +42,8 @@ type FunctionReading struct {
 	Failure   string        `json:"failure,omitempty"`  // of the last start
 	UsedCores float64       `json:"used_cores,omitempty"`
 	StartTime time.Duration `json:"start_ns,omitempty"`
-	RunTime   time.Duration `json:"run_ns,omitempty"` // of a request, once it has an instance
+	RunTime   time.Duration `json:"run_ns,omitempty"`  // of a request, once it has an instance
+	Hold      time.Duration `json:"hold_ns,omitempty"` // the part of an instance's time that it takes
 	Queued    int           `json:"queued,omitempty"`
 	Counters
 }
@@ -73,6 +78,8 @@ type State struct {
 	Failure         string
 	StartTime       time.Duration
 	RunTime         time.Duration // the mean over ready instances
+	Hold            time.Duration // likewise
+	Sites           readiness.Sites
 	// UsedCores are its instances'. Cores and IdleCores are those of the machines that run it or have room for it.
 	UsedCores, Cores, IdleCores float64
 
@@ -150,10 +157,14 @@ func (s State) with(node Reading, f FunctionReading) State {
 	s.Calls, s.Hosts = f.Calls, f.Hosts
 	s.Quota, s.Rights = max(s.Quota, f.Quota), s.Rights+f.Rights
 	s.RunTime += (f.RunTime - s.RunTime) * time.Duration(f.Ready) / time.Duration(max(s.Ready+f.Ready, 1))
+	s.Hold += (cmp.Or(f.Hold, s.Hold) - s.Hold) * time.Duration(f.Ready) / time.Duration(max(s.Ready+f.Ready, 1))
 	s.Ready, s.Starting, s.Queued = s.Ready+f.Ready, s.Starting+f.Starting, s.Queued+f.Queued
 	s.Places += f.Places
 	s.Replicas, s.Room = s.Replicas || f.Replicas, s.Room || hasRoom(node, f)
 	s.StartTime, s.UsedCores = max(s.StartTime, f.StartTime), s.UsedCores+f.UsedCores
+	if !node.Draining {
+		s.Sites = s.Sites.With(node.Site, node.Room, f.Entered)
+	}
 	if f.Arriving {
 		s.Arriving++
 	}

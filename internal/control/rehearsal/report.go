@@ -46,6 +46,8 @@ type Report struct {
 	RanOut   Cause     `json:"ran_out"` // the first finding's; empty if nothing was lost
 	Findings []Finding `json:"findings"`
 	Notes    []string  `json:"notes"`
+	// QuotaForLostSite is, by function, the least with which this load would outlive any one site; 0 if the others lack the room.
+	QuotaForLostSite map[string]int `json:"quota_for_lost_site,omitempty"`
 
 	DeadlineMS    float64 `json:"deadline_ms"`
 	P50MS         float64 `json:"p50_ms"`
@@ -83,6 +85,7 @@ func Build(run Run) *Report {
 		s := m.Functions[run.Function]
 		r.PeakInstances, r.Quota = max(r.PeakInstances, s.Ready+s.Starting), max(r.Quota, s.Quota)
 	}
+	r.adviseOnLostSite()
 	if run.Plan.Samples {
 		r.Notes = append(r.Notes, "The requests were the manifest's samples. If real ones do more, rehearse those with --requests.")
 	}

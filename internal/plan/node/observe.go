@@ -122,7 +122,7 @@ func (f *Function) describeReadiness(local *plan.Local, freeMemory int64) readin
 	r := readiness.Node{
 		Ready: local.Ready, Most: local.Live + f.node.Machine.FreeRoom(), Rights: local.Rights,
 		InMemory: main.inMemory(), Stored: main.copy != plan.Whole && f.disk >= standby.Idle,
-		Start: local.StartTime, Copy: main.chunkCopy * chunks, Load: main.chunkLoad * chunks,
+		Start: local.StartTime, Copy: main.chunkCopy * chunks, Load: main.chunkLoad * chunks, Hold: local.Service,
 	}
 	if local.Ceiling != nil {
 		r.Most = min(r.Most, *local.Ceiling)

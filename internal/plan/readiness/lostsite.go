@@ -2,9 +2,12 @@ package readiness
 
 import (
 	"math"
+	"slices"
 	"sort"
+	"time"
 
 	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 // A Site is one function's prospects on those of a site's nodes that are in service.
@@ -25,6 +28,32 @@ type Loss struct {
 	Peak      int
 	// QuotaNeeded is the least with which Peak would survive, or 0 if the other sites lack the room.
 	QuotaNeeded int
+	Hold        time.Duration // see Node.Hold
+}
+
+// RateEach is the requests a second that one instance is good for, or 0 if the hold is unknown.
+func (l Loss) RateEach() float64 {
+	if l.Hold == 0 {
+		return 0
+	}
+	return tuning.Utilization / l.Hold.Seconds()
+}
+
+// LoseAt is Lose for a peak in requests a second, each of which holds an instance for so long.
+func (all Sites) LoseAt(rights int, rate float64, hold time.Duration) Loss {
+	loss := all.Lose(rights, 0, int(math.Ceil(rate*hold.Seconds()/tuning.Utilization)))
+	loss.Hold = hold
+	return loss
+}
+
+// With adds a node to its site.
+func (all Sites) With(site string, room int, requests uint64) Sites {
+	at := slices.IndexFunc(all, func(s Site) bool { return s.Name == site })
+	if at < 0 {
+		at, all = len(all), append(all, Site{Name: site})
+	}
+	all[at].Nodes, all[at].Room, all[at].Requests = all[at].Nodes+1, all[at].Room+room, all[at].Requests+requests
+	return all
 }
 
 // Lose takes all the rights of the quota, those that are stranded already, and the instances that should survive.

@@ -3,6 +3,7 @@ package readiness
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestWhatALostSiteLeaves(t *testing.T) {
@@ -22,6 +23,8 @@ func TestWhatALostSiteLeaves(t *testing.T) {
 		{four(40, 0, 0, 9, 0).Lose(96, 0, 96), "a peak of 56 survives the loss of site c (one of 96 would need a quota of 136)"},
 		{four(24, 0, 0, 0, 0).Lose(96, 0, 96), "a peak of 72 survives the loss of site a (one of 96 would need more room in the other sites)"},
 		{four(64, 0, 0, 0, 0).Lose(96, 16, 72), "a peak of 60 survives the loss of site a (one of 72 would need a quota of 112)"},
+		{four(64, 0, 0, 0, 0).LoseAt(96, 21120, 4*time.Millisecond), "a peak of 15,840 requests a second survives the loss of site a " +
+			"(one of 21,120 requests a second would need a quota of 128); a request holds an instance for 4 ms"},
 		{four(64, 0, 0, 0, 0).Lose(1, 0, 1), "a peak of 0 survives the loss of site a (one of 1 would need a quota of 2)"},
 		{Sites{{"small", 1, 50, 0}, {"large", 9, 450, 0}}.Lose(100, 0, 20),
 			"a peak of 10 survives the loss of site large (one of 20 would need a quota of 200)"},

@@ -49,6 +49,8 @@ type Node struct {
 	Start time.Duration `json:"start_ns,omitempty"`
 	Copy  time.Duration `json:"copy_ns,omitempty"`
 	Load  time.Duration `json:"load_ns,omitempty"`
+	// Hold is the instance's time that a request takes, its calls included, or 0.
+	Hold time.Duration `json:"hold_ns,omitempty"`
 }
 
 func (n Node) whole() bool { return n.InMemory >= 1 }

@@ -2,8 +2,11 @@ package readiness
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/forktree/forktree/internal/telemetry/plot"
 )
 
 var limitWords = map[Limit]string{
@@ -63,11 +66,21 @@ func (l Loss) String() string {
 	if l.QuotaNeeded > 0 {
 		remedy = fmt.Sprintf("a quota of %d", l.QuotaNeeded)
 	}
-	text := fmt.Sprintf("a peak of %d survives the loss of site %s", l.Surviving, l.Site)
-	if l.Surviving >= l.Peak {
-		return text
+	text := fmt.Sprintf("a peak of %s survives the loss of site %s", l.peak(l.Surviving), l.Site)
+	if l.Surviving < l.Peak {
+		text += fmt.Sprintf(" (one of %s would need %s)", l.peak(l.Peak), remedy)
 	}
-	return fmt.Sprintf("%s (one of %d would need %s)", text, l.Peak, remedy)
+	if l.Hold > 0 {
+		text += fmt.Sprintf("; a request holds an instance for %s ms", plot.Rounded(l.Hold.Seconds()*1000))
+	}
+	return text
+}
+
+func (l Loss) peak(instances int) string {
+	if l.Hold == 0 {
+		return strconv.Itoa(instances)
+	}
+	return fmt.Sprintf("%s requests a second", plot.Rounded(float64(instances)*l.RateEach()))
 }
 
 // IfAllRise is what to add to the words for a function that would get more by itself than together with the others.

@@ -2006,7 +2006,9 @@ type LostSite struct {
 	// The same, if all functions peak at once.
 	Together int32 `protobuf:"varint,4,opt,name=together,proto3" json:"together,omitempty"`
 	// The quota with which a peak as high as the present quota would survive; 0 if the other sites lack the room.
-	QuotaNeeded   int32 `protobuf:"varint,5,opt,name=quota_needed,json=quotaNeeded,proto3" json:"quota_needed,omitempty"`
+	QuotaNeeded int32 `protobuf:"varint,5,opt,name=quota_needed,json=quotaNeeded,proto3" json:"quota_needed,omitempty"`
+	// What one instance answers in a second, by how long requests have held instances; 0 until that has been measured.
+	RateEach      float64 `protobuf:"fixed64,6,opt,name=rate_each,json=rateEach,proto3" json:"rate_each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,6 +2074,13 @@ func (x *LostSite) GetTogether() int32 {
 func (x *LostSite) GetQuotaNeeded() int32 {
 	if x != nil {
 		return x.QuotaNeeded
+	}
+	return 0
+}
+
+func (x *LostSite) GetRateEach() float64 {
+	if x != nil {
+		return x.RateEach
 	}
 	return 0
 }
@@ -2542,13 +2551,14 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	" \x01(\bR\fstartGuessed\x12!\n" +
 	"\fcopy_guessed\x18\v \x01(\bR\vcopyGuessed\x12\x1a\n" +
 	"\btogether\x18\f \x01(\x05R\btogether\x122\n" +
-	"\tlost_site\x18\r \x01(\v2\x15.forktree.v1.LostSiteR\blostSite\"\x8f\x01\n" +
+	"\tlost_site\x18\r \x01(\v2\x15.forktree.v1.LostSiteR\blostSite\"\xac\x01\n" +
 	"\bLostSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1c\n" +
 	"\tsurviving\x18\x03 \x01(\x05R\tsurviving\x12\x1a\n" +
 	"\btogether\x18\x04 \x01(\x05R\btogether\x12!\n" +
-	"\fquota_needed\x18\x05 \x01(\x05R\vquotaNeeded\"S\n" +
+	"\fquota_needed\x18\x05 \x01(\x05R\vquotaNeeded\x12\x1b\n" +
+	"\trate_each\x18\x06 \x01(\x01R\brateEach\"S\n" +
 	"\tShortfall\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +

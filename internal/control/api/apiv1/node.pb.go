@@ -728,6 +728,7 @@ type NodeReadiness struct {
 	Start         *durationpb.Duration   `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	Copy          *durationpb.Duration   `protobuf:"bytes,7,opt,name=copy,proto3" json:"copy,omitempty"`
 	Load          *durationpb.Duration   `protobuf:"bytes,8,opt,name=load,proto3" json:"load,omitempty"`
+	Hold          *durationpb.Duration   `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +808,13 @@ func (x *NodeReadiness) GetCopy() *durationpb.Duration {
 func (x *NodeReadiness) GetLoad() *durationpb.Duration {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *NodeReadiness) GetHold() *durationpb.Duration {
+	if x != nil {
+		return x.Hold
 	}
 	return nil
 }
@@ -2303,7 +2311,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x05heard\x18\x1e \x01(\x03R\x05heard\x12\x16\n" +
 	"\x06serves\x18\x1f \x03(\tR\x06servesB\n" +
 	"\n" +
-	"\b_ceiling\"\x83\x02\n" +
+	"\b_ceiling\"\xb2\x02\n" +
 	"\rNodeReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\x05R\x05ready\x12\x12\n" +
 	"\x04most\x18\x02 \x01(\x05R\x04most\x12\x1b\n" +
@@ -2311,7 +2319,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x06stored\x18\x04 \x01(\bR\x06stored\x12/\n" +
 	"\x05start\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12-\n" +
 	"\x04copy\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04copy\x12-\n" +
-	"\x04load\x18\b \x01(\v2\x19.google.protobuf.DurationR\x04loadJ\x04\b\x05\x10\x06\"\x90\x03\n" +
+	"\x04load\x18\b \x01(\v2\x19.google.protobuf.DurationR\x04load\x12-\n" +
+	"\x04hold\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04holdJ\x04\b\x05\x10\x06\"\x90\x03\n" +
 	"\x05Image\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
@@ -2497,37 +2506,38 @@ var file_forktree_v1_node_proto_depIdxs = []int32{
 	29, // 9: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
 	29, // 10: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
 	29, // 11: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
-	7,  // 12: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
-	10, // 13: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	28, // 14: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	28, // 15: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 16: forktree.v1.Event.took:type_name -> google.protobuf.Duration
-	11, // 17: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	29, // 18: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
-	12, // 19: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
-	13, // 20: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
-	3,  // 21: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
-	0,  // 22: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
-	8,  // 23: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	24, // 24: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
-	14, // 25: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
-	16, // 26: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	18, // 27: forktree.v1.StoreService.Inventory:input_type -> forktree.v1.InventoryRequest
-	20, // 28: forktree.v1.StoreService.ReplicaReads:input_type -> forktree.v1.ReplicaReadsRequest
-	22, // 29: forktree.v1.StoreService.TryHere:input_type -> forktree.v1.TryHereRequest
-	1,  // 30: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	9,  // 31: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	25, // 32: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
-	15, // 33: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	17, // 34: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	19, // 35: forktree.v1.StoreService.Inventory:output_type -> forktree.v1.InventoryResponse
-	21, // 36: forktree.v1.StoreService.ReplicaReads:output_type -> forktree.v1.ReplicaReadsResponse
-	23, // 37: forktree.v1.StoreService.TryHere:output_type -> forktree.v1.TryHereResponse
-	30, // [30:38] is the sub-list for method output_type
-	22, // [22:30] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	29, // 12: forktree.v1.NodeReadiness.hold:type_name -> google.protobuf.Duration
+	7,  // 13: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
+	10, // 14: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
+	28, // 15: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	28, // 16: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 17: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	11, // 18: forktree.v1.Event.why:type_name -> forktree.v1.Why
+	29, // 19: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
+	12, // 20: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
+	13, // 21: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
+	3,  // 22: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
+	0,  // 23: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
+	8,  // 24: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
+	24, // 25: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
+	14, // 26: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
+	16, // 27: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
+	18, // 28: forktree.v1.StoreService.Inventory:input_type -> forktree.v1.InventoryRequest
+	20, // 29: forktree.v1.StoreService.ReplicaReads:input_type -> forktree.v1.ReplicaReadsRequest
+	22, // 30: forktree.v1.StoreService.TryHere:input_type -> forktree.v1.TryHereRequest
+	1,  // 31: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	9,  // 32: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	25, // 33: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
+	15, // 34: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	17, // 35: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	19, // 36: forktree.v1.StoreService.Inventory:output_type -> forktree.v1.InventoryResponse
+	21, // 37: forktree.v1.StoreService.ReplicaReads:output_type -> forktree.v1.ReplicaReadsResponse
+	23, // 38: forktree.v1.StoreService.TryHere:output_type -> forktree.v1.TryHereResponse
+	31, // [31:39] is the sub-list for method output_type
+	23, // [23:31] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_node_proto_init() }
