@@ -31,6 +31,7 @@ type ledger struct {
 	busyUntil  time.Duration
 	revision   int64 // of the last change to a function's record
 	parcelIDs  int
+	gifts      int // in the scored window
 	requests   []*scaleRequest
 }
 
@@ -213,6 +214,9 @@ func (w *world) spend(f *function, from *machine, gift quota.Gift) {
 		}
 	}
 	f.movedAt = w.now
+	if score := w.Scenario.Score; w.now-w.zero >= score.From && w.now-w.zero < score.To {
+		w.ledger.gifts++
+	}
 	w.auditRights(f)
 }
 

@@ -156,7 +156,7 @@ func (w *world) report() *report.Report {
 		}
 	}
 	o.Notes = append(o.Notes, w.hotspots.describe()...)
-	o.Notes = append(o.Notes, w.describePlanning())
+	o.Notes = append(o.Notes, w.describePlanning(), fmt.Sprintf("rights moved in %d transactions", w.ledger.gifts))
 	return report.Build(w.Scenario, w.tally, o)
 }
 

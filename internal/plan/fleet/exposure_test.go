@@ -26,7 +26,10 @@ func selling(busy float64, rights int) plan.SiteSummary {
 }
 
 func planSites(calls []string, sites ...plan.SiteSummary) (plans []plan.SitePlan) {
-	fn := &plan.Function{Name: "f", Calls: calls}
+	return planFunction(&plan.Function{Name: "f", Calls: calls}, sites...)
+}
+
+func planFunction(fn *plan.Function, sites ...plan.SiteSummary) (plans []plan.SitePlan) {
 	in, siteOf := Input{View: plan.View{Now: time.Hour, Functions: []*plan.Function{fn}, Holds: noHolds{}}}, map[string]string{}
 	for i, s := range sites {
 		fn.Quota, fn.Minted, siteOf[fmt.Sprint(i)] = fn.Quota+s.Rights, fn.Minted+s.Rights, fmt.Sprint(i)
@@ -96,6 +99,33 @@ func TestAChainsBusiestSiteStaysAtItsShareWhileTheOthersCouldNearlyTakeOver(t *t
 	for busy, want := range map[float64]int{22: 20, 32: 32} {
 		if got := planSites(callsAnother, selling(busy, 20), selling(1, 20))[0].Most; got != want {
 			t.Errorf("with %v busy instances and half of 40 rights, a site may plan for %d, want %d", busy, got, want)
+		}
+	}
+}
+
+func TestBusiestSiteHandsBuyersOverOnlyWhereThatSavesThemFromItsLoss(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		busiest, others float64
+		deadline        time.Duration
+		change          func(other *plan.SiteSummary)
+		want            int // of its 60 rights, or 0 for no limit
+	}{
+		"the others' rights would not suffice": {busiest: 50, others: 24, deadline: 250 * ms, want: 41},
+		"they nearly would":                    {busiest: 50, others: 17, deadline: 250 * ms, want: 50},
+		"they would":                           {busiest: 20, others: 10, deadline: 250 * ms, want: 105},
+		"the fleet is full":                    {busiest: 58, others: 32, deadline: 250 * ms},
+		"the others are too far":               {busiest: 50, others: 24, deadline: 100 * ms},
+		"they have no room":                    {50, 24, 250 * ms, func(s *plan.SiteSummary) { s.Spendable = 24 }, 54},
+		"instances start slowly":               {50, 24, 250 * ms, func(s *plan.SiteSummary) { s.Own = 24 }, 0},
+	} {
+		sites := []plan.SiteSummary{selling(c.busiest, 60), selling(c.others, 34), selling(c.others, 33), selling(c.others, 33)}
+		for i := 1; c.change != nil && i < len(sites); i++ {
+			c.change(&sites[i])
+		}
+		busiest := planFunction(&plan.Function{Name: "f", Deadline: c.deadline}, sites...)[0]
+		if gives := c.want > 0 && c.want <= 50; busiest.Most != c.want || gives && len(busiest.Give) == 0 {
+			t.Errorf("%s: it may run %d, want %d; it gives %v", name, busiest.Most, c.want, busiest.Give)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (c *census) moveRights(hold plan.Hold) {
 	}
 	moves := quota.Rebalance(accounts, leaving)
 	if c.policy.Automatic() && c.fn.Minted <= c.fn.Quota {
-		for _, move := range c.recall(moves, hold) {
+		for _, move := range c.recall(moves, accounts, hold) {
 			moves, byName[move.From].plan.Recall = append(moves, move), true
 		}
 	}
@@ -134,10 +134,10 @@ func (c *census) account(s *counted) quota.Account {
 // better. Those that serve other sites' spill go to a site that could then serve
 // its own buyers: left alone, the spill would keep itself going. A hold that
 // names nodes comes before all that. Only that and sluggish nodes are worth waiting for streams to end.
-func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
-	held := make(map[string]int, len(c.counted))
-	for _, s := range c.counted {
-		held[s.name] = s.Rights
+func (c *census) recall(moves []quota.Move, accounts []quota.Account, hold plan.Hold) []quota.Move {
+	held, shares := make(map[string]int, len(c.counted)), make(map[string]int, len(c.counted))
+	for i, s := range c.counted {
+		held[s.name], shares[s.name] = s.Rights, accounts[i].Share
 	}
 	apply := func(moves []quota.Move) []quota.Move {
 		for _, m := range moves {
@@ -176,22 +176,19 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		func(s *counted) int { return spendable(s, int(own(s)*(1-tuning.OwnMargin))) },
 		func(s *counted) int { return int(math.Ceil(own(s)*(1+tuning.OwnMargin))) + 1 },
 	)...)
-	if !c.chained {
-		return recalled
-	}
 	// A callee that lacks a single right sends calls to another site, and fills its callers with waiting. Its holders need
 	// not have room: a site copies the image to a further node only once it has the rights.
-	carrying := func(busy float64) int { return int(math.Ceil(busy / tuning.Utilization)) }
-	recalled = append(recalled, round(
-		func(s *counted) int { return min(carrying(s.steady), s.Room) * btoi(s.Entry.Active() && s.Useful > 0) },
-		func(s *counted) int {
-			return max(1, carrying((1+2*tuning.OwnMargin)*max(s.steady, s.busy(0, c.calmService))))
-		},
-	)...)
+	if carrying := func(busy float64) int { return int(math.Ceil(busy / tuning.Utilization)) }; c.chained {
+		recalled = append(recalled, round(
+			func(s *counted) int { return min(carrying(s.steady), s.Room) * btoi(s.Entry.Active() && s.Useful > 0) },
+			func(s *counted) int {
+				return max(1, carrying((1+2*tuning.OwnMargin)*max(s.steady, s.busy(0, c.calmService))))
+			},
+		)...)
+	}
 	// Nodes start instances for their own queues, so a site's rights beyond its limit may never fall idle.
-	nodes := c.nodes()
 	return append(recalled, round(
-		func(s *counted) int { return spendable(s, quota.SiteShare(c.outlook.FleetHeld, c.nodesOf(s), nodes)) },
+		func(s *counted) int { return spendable(s, shares[s.name]) },
 		func(s *counted) int { return cmp.Or(s.plan.Most, held[s.name]) },
 	)...)
 }

@@ -31,6 +31,9 @@ func (a Account) hoards(goal int) bool {
 	return overShare || a.Held > goal+goal/4+1 && a.Held > a.Useful
 }
 
+// lacks leaves one too, but only of spare rights.
+func (a Account) lacks(goal int) bool { return a.Held < max(a.Needed, goal-goal/8) }
+
 // Exceeds says that the account's instances use more rights than it may have.
 func (a Account) Exceeds() bool { return a.Most > 0 && min(a.Used, a.Held) > a.Most }
 
@@ -71,7 +74,7 @@ func Rebalance(accounts []Account, leaving []Move) []Move {
 		if !hoarding {
 			goal = min(goal, max(a.Needed, a.spendable()))
 		}
-		if goal > a.Held {
+		if goal > a.Held && (hoarding || a.lacks(goal)) {
 			wanted = append(wanted, Move{To: a.Name, Count: goal - a.Held})
 		}
 	}

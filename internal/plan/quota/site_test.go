@@ -44,3 +44,21 @@ func TestSpareRightsLieWhereTheySurviveALostSite(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSiteKeepsMoreThanTheOthersCanSpareUnlessOneNeedsIt(t *testing.T) {
+	sites := []Site{{Nodes: 20, Room: 160, Needed: 10}, {Nodes: 10, Room: 80, Needed: 35}, {Nodes: 6, Room: 48}, {Nodes: 4, Room: 32}}
+	for expendable, want := range map[int][]int{70: {50, 25, 15, 10}, 40: {40, 30, 18, 12}, -5: {35, 33, 19, 13}} {
+		if got := SiteShares(100, expendable, sites); !slices.Equal(got, want) {
+			t.Errorf("if %d of 100 rights may be lost, the shares are %v, want %v", expendable, got, want)
+		}
+	}
+}
+
+func TestALittleLessThanItsShareOfSpareRightsMovesNone(t *testing.T) {
+	for needed, moves := range map[int]bool{30: false, 39: true} {
+		sites := []Account{{Name: "a", Held: 42, Needed: 36, Useful: 64, Room: 64, Share: 40}, {Name: "b", Held: 38, Needed: needed, Useful: 64, Room: 64, Share: 40}}
+		if got := Rebalance(sites, nil); len(got) > 0 != moves {
+			t.Errorf("for a site that has 38 and needs %d: %v", needed, got)
+		}
+	}
+}
