@@ -42,6 +42,9 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 		"memory for clients' connections, requests and answers (default 96, and a sixteenth of the machine's for connections)")
 	flags.Int64Var(&c.StreamMemoryMB, "stream-memory-mb", gateway.DefaultStreamMemory>>20,
 		"memory for open streams, such as WebSockets and downloads; near it new ones are refused")
+	// This lets HAProxy send a starved node fewer buyers; with three of 16 starved, the lab lost 0.3% for 14%. It is off because only
+	// HAProxy asks, and it takes a port. Turn it on behind deploy/haproxy.cfg. See journal/decisions/weights.md.
+	flags.StringVar(&c.WeightListen, "weight-listen", "", "address at which HAProxy's agent check reads the node's weight")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 30*time.Second, "on SIGTERM, the longest wait for others to take over")
 	// Fencing frees a dead node's share of the quota. With a third of nine nodes lost, 29.5% of the load was lost without it

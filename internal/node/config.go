@@ -38,6 +38,7 @@ type Config struct {
 	StreamMemoryMB            int64  // 0 is the default
 	ClientMemoryMB            int64  // 0 is the default
 	MetricsListen             string // optional; the control port has the metrics too, behind its token
+	WeightListen              string // optional, for HAProxy's agent check
 	Tracing                   tracing.Config
 	// A node that is told to stop drains for DrainTimeout at most. If a load
 	// balancer checks it, it keeps its gateway open for DrainDelay at least.

@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/heat"
 	rules "github.com/forktree/forktree/internal/plan/node"
+	"github.com/forktree/forktree/internal/plan/weight"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -46,6 +47,7 @@ type loop struct {
 	observed  chan struct{} // wakes measureCores
 	idleCores atomic.Pointer[float64]
 	lastHeat  atomic.Pointer[heat.Report]
+	weighing  weighing
 
 	changedFunctions news[string]
 	changedSnapshots news[snapshot.ID]
@@ -89,6 +91,8 @@ func newLoop(n *node) *loop {
 	}
 	l.machine, l.observed = cores.ThisMachine(), make(chan struct{}, 1)
 	l.idleCores.Store(new(l.machine.Count()))
+	l.weighing.wanted = make(chan struct{}, 1)
+	l.weighing.reading.Store(&weight.Reading{})
 	l.known, l.unservable = map[string]*function{}, map[*function]bool{}
 	l.markOrdered = sync.OnceFunc(func() { close(l.ordered) })
 	l.functions.Store(&[]*function{})
@@ -167,6 +171,7 @@ func (l *loop) start(shared *dispatch.Node) {
 	l.syncCatalog()
 	go l.run()
 	go l.measureCores()
+	go l.weigh()
 	if l.MemoryLimit > 0 {
 		go l.guardMemory()
 	}
@@ -238,6 +243,7 @@ func (l *loop) publish(observed []*rules.Function) {
 	l.visited.Store(&visited)
 	l.running.Store(&running)
 	l.syncReach(visited)
+	l.syncWeighing()
 	poll.Nudge(l.observed)
 }
 

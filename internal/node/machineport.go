@@ -35,6 +35,7 @@ func (p machinePort) Observe(privateBytes int64) (seen plan.Observation, freeMem
 			Room: p.Room, FreeRoom: p.FreeRoom(), FreeMemory: load.MemoryFree,
 			Slots: load.SlotsUsed + load.SlotsFree, FreeSlots: load.SlotsFree, Streams: load.Streams, Disk: load.CacheRate,
 			Cores: p.machine.Count(), IdleCPU: *p.idleCores.Load() / p.machine.Count(), Neighbours: p.neighbours,
+			Weight: *p.weighing.reading.Load(),
 		}
 		if load.LazyUnsupported != nil {
 			seen.Heat.FreeSlots = 0

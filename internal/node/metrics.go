@@ -35,6 +35,7 @@ func (n *node) gatherNode(sink metrics.Sink) {
 	sink.With("role", "etcd_leader").Flag("role", role, n.catalog.IsLeader())
 	sink.Flag("draining", "Whether the node is out of service, or on its way out.", n.drainer.reached(rules.Replacing))
 	sink.Gauge("heat", "How much of the node's free resources is taken, from 0 to 1.", n.heat())
+	sink.Gauge("weight", "What the node tells its balancer: 100, or less while it waits for processors.", float64(n.gateway.Weight()))
 	sink.Gauge("room", "Instances that the node may run.", float64(n.Room))
 	sink.Gauge("room_free", "Instances that the node could still start.", float64(n.loop.shared.Room.Free()))
 	sink.Gauge("stream_room_used", "How much of the room for open streams is taken, from 0 to 1.", n.gateway.StreamRoomUsed())

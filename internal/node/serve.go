@@ -99,6 +99,13 @@ func (n *node) serve(stop context.Context) error {
 		server.SetKeepAlivesEnabled(false) // it has no token, so a connection never leaves the lobby
 		defer start(server, lobby.ForHTTP(listener)).Close()
 	}
+	if n.WeightListen != "" {
+		if listener, err = (transport.TCP{}).Listen(n.WeightListen); err != nil {
+			return fmt.Errorf("opening the port for the weight: %w", err)
+		}
+		defer listener.Close()
+		go n.tellWeight(listener)
+	}
 	n.Log.Info("serving", "site", n.Site, "gateway", n.GatewayListen, "control", n.ControlListen)
 
 	select {

@@ -150,7 +150,8 @@ type Local struct {
 // Orders are a planner's wishes for one node.
 type Orders struct {
 	Beat
-	Functions []Order
+	Functions   []Order
+	UsualHeldUp int `cbor:",omitempty"` // see weight.Usual
 }
 
 // An Order is for one function on one node.

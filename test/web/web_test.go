@@ -39,6 +39,12 @@ type door struct {
 	tls        bool
 }
 
+// A backend is a node, as HAProxy knows it.
+type backend struct {
+	gateway    string
+	weightPort int
+}
+
 // A shop is the site on one node, two nodes that only pass requests on, and HAProxy.
 type shop struct {
 	*local.Cluster
@@ -62,11 +68,17 @@ func openShop(t testing.TB, instances int) *shop {
 	build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
 	must(t, build.Run())
 
+	ports, claim, err := local.ClaimPorts(6)
+	must(t, err)
+	t.Cleanup(claim.Release)
+	at := func(i int) string { return fmt.Sprint("127.0.0.1:", ports[i]) }
+
 	flags := []string{"--reserve-mb=0", "--domain=localhost", "--trusted-proxy=" + proxySource + "/32", "--proxy-header=proxy-protocol"}
 	s := &shop{Cluster: clustertest.Start(t, local.Config{Sites: []int{3}, Args: flags, Customize: func(n *local.NodeSpec) {
 		n.Args = slices.Concat(n.Args, map[string][]string{
-			"s0-n1": {"--room=0"},
-			"s0-n2": {"--room=0", "--gateway-cert", certificate, "--gateway-key", certificate},
+			"s0-n0": {"--weight-listen", at(3)},
+			"s0-n1": {"--weight-listen", at(4), "--room=0"},
+			"s0-n2": {"--weight-listen", at(5), "--room=0", "--gateway-cert", certificate, "--gateway-key", certificate},
 		}[n.Name])
 	}})}
 	s.serving, s.entry = s.Nodes[0], s.Nodes[1]
@@ -81,16 +93,12 @@ func openShop(t testing.TB, instances int) *shop {
 		clustertest.Deploy(t, s.Cluster, fn, artifact, s.serving.Name)
 	}
 
-	ports, claim, err := local.ClaimPorts(3)
-	must(t, err)
-	t.Cleanup(claim.Release)
-	at := func(i int) string { return fmt.Sprint("127.0.0.1:", ports[i]) }
 	s.direct, s.proxy, s.proxyTLS = door{"direct", at(0), false}, door{"HAProxy", at(1), false}, door{"HAProxy+TLS", at(2), true}
 	s.local, s.hop = door{"local", s.serving.GatewayAddr, false}, door{"hop", s.entry.GatewayAddr, false}
 	s.secure = door{"hop+TLS", s.Nodes[2].GatewayAddr, true}
 	background(t, filepath.Join(folder, "site"), s.direct.addr)
-	startHAProxy(t, s.proxy, s.local, s.hop)
-	startHAProxy(t, s.proxyTLS, s.secure, s.secure)
+	startHAProxy(t, s.proxy, backend{s.local.addr, ports[3]}, backend{s.hop.addr, ports[4]})
+	startHAProxy(t, s.proxyTLS, backend{s.secure.addr, ports[5]}, backend{s.secure.addr, ports[5]})
 	s.awaitServing(t, append(s.doors(), s.direct)...)
 	return s
 }
@@ -98,13 +106,14 @@ func openShop(t testing.TB, instances int) *shop {
 const proxySource = "127.0.0.2"
 
 // startHAProxy changes the shipped configuration's addresses and size, and otherwise only what that says to.
-func startHAProxy(t testing.TB, front, first, second door) {
+func startHAProxy(t testing.TB, front door, first, second backend) {
 	shipped, err := os.ReadFile(filepath.Join(clustertest.Root(t), "deploy", "haproxy.cfg"))
 	must(t, err)
 	config := string(shipped)
 	for from, to := range map[string]string{
 		"bind :80": "bind " + front.addr + "\n source " + proxySource, "maxconn 100000": "maxconn 400\n nbthread 2",
-		"10.0.0.1:7700": first.addr, "10.0.0.2:7700": second.addr,
+		"10.0.0.1:7700": fmt.Sprint(first.gateway, " agent-port ", first.weightPort),
+		"10.0.0.2:7700": fmt.Sprint(second.gateway, " agent-port ", second.weightPort),
 		"fall 2": map[bool]string{false: "fall 2", true: "fall 2 check-ssl verify none"}[front.tls],
 	} {
 		if !strings.Contains(config, from) {

@@ -19,6 +19,7 @@ type reporter struct {
 	uplink       uplink
 	plannerStamp uint64
 	alertUntil   time.Duration
+	sitesHeldUp  int
 
 	agenda    agenda.Agenda
 	reports   delta.Sender[plan.NodeReport]
@@ -26,6 +27,9 @@ type reporter struct {
 	driftAt   map[string]time.Duration // when each function's drift may next be reported
 	orders    delta.Receiver[plan.Order]
 }
+
+// UsualHeldUp is the planner's last word on weight.Usual.
+func (a *Agent) UsualHeldUp() int { return a.member.sitesHeldUp }
 
 func (m *reporter) wake(now time.Duration) {
 	m.alertUntil = now + tuning.StaysAlert
@@ -79,7 +83,7 @@ func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Order
 	if !m.hearPlanner(now, from, m.overdueAfter(orders.Beat)) {
 		return
 	}
-	m.plannerStamp = orders.HoldStamp
+	m.plannerStamp, m.sitesHeldUp = orders.HoldStamp, orders.UsualHeldUp
 	for _, order := range m.ordersToObey(now, from, orders) {
 		if order.Routes == nil {
 			continue

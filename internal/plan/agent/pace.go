@@ -29,7 +29,7 @@ func (p *planner) sendOrders(now, period time.Duration, n *nodeState, decided []
 		return
 	}
 	n.pace = pace{decided, now + steady}
-	orders := &plan.Orders{Beat: p.beat(now, max(period, steady), n.Report.HoldStamp)}
+	orders := &plan.Orders{Beat: p.beat(now, max(period, steady), n.Report.HoldStamp), UsualHeldUp: p.usualHeldUp}
 	orders.Delta, orders.Functions = n.orders.Take(now)
 	p.send(now, n.Name, &plan.Message{Orders: orders}, n.via...)
 }

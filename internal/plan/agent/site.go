@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/follow"
 	"github.com/forktree/forktree/internal/plan/site"
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/plan/weight"
 )
 
 // planner is the role of one node in each site: it gathers the nodes' reports for a
@@ -21,6 +22,7 @@ type planner struct {
 	decisions   *site.Planner
 	distances   distances
 	testimony   testimony
+	usualHeldUp int // at the last step
 	// After a long stall, reports that waited to be read pass for new until then.
 	doubtUntil time.Duration
 
@@ -155,9 +157,11 @@ func (p *planner) step(now time.Duration) {
 	// A planner that goes idle reports first. The lead expects it sooner than its next step, and would give the site up.
 	reports := warm && (now+tuning.MinGap >= p.reporting.due || period > p.reporting.due-p.reporting.last && p.reporting.last > 0)
 	in := site.Input{View: p.view(now), Since: p.since, Draining: p.draining, Doubtful: now < p.doubtUntil, Summarize: reports}
-	for _, n := range live {
-		in.Nodes = append(in.Nodes, &n.Node)
+	readings := make([]weight.Reading, len(live))
+	for i, n := range live {
+		in.Nodes, readings[i] = append(in.Nodes, &n.Node), n.Heat.Weight
 	}
+	p.usualHeldUp = weight.Usual(readings, len(p.fleet.Nodes(p.site)))
 	out := site.Output{Orders: make([][]plan.Order, len(live))}
 	if warm {
 		out = p.decide(in, live)

@@ -9,17 +9,19 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/plan/weight"
 )
 
 // A Report is a node's own account of its free resources and its speed.
 type Report struct {
-	Room, FreeRoom   int     // instances, of all functions
-	Slots, FreeSlots int     // lazy links
-	Cores            float64 // that the node may use; 0 if unknown
-	IdleCPU          float64 // 0 to 1
-	Neighbours       int     `cbor:",omitempty"` // other nodes that use the same cores
-	FreeMemory       int64   // bytes, counting images that could be evicted
-	Streams          int     // bulk streams that it is sending
+	Room, FreeRoom   int            // instances, of all functions
+	Slots, FreeSlots int            // lazy links
+	Cores            float64        // that the node may use; 0 if unknown
+	IdleCPU          float64        // 0 to 1
+	Neighbours       int            `cbor:",omitempty"` // other nodes that use the same cores
+	FreeMemory       int64          // bytes, counting images that could be evicted
+	Streams          int            // bulk streams that it is sending
+	Weight           weight.Reading `cbor:",omitzero"` // how much it waits for those cores, and asks of its balancer
 
 	// These come from its Meter, and are 0 until measured.
 	Link    float64 `cbor:",omitempty"` // bytes a second

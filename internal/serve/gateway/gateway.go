@@ -54,6 +54,7 @@ type Gateway struct {
 	cutOff    atomic.Bool
 	givenUp   atomic.Bool
 	checkedAt atomic.Int64 // when readiness was last asked about
+	shed      atomic.Int64 // how far the weight is below the full one
 
 	idPrefix  string // differs after a restart
 	lastID    atomic.Uint64

@@ -3,15 +3,20 @@ package gateway
 import (
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/plan/weight"
 )
 
 const (
 	livePath  = "/healthz" // the process answers
 	readyPath = "/readyz"  // and wants requests
+
+	// WeightHeader has the node's weight, in the answers to both.
+	WeightHeader = "Forktree-Weight"
 
 	// balancerMemory is longer than any sensible gap between health checks.
 	balancerMemory = time.Minute
@@ -41,6 +46,18 @@ func (g *Gateway) SetCutOff(cutOff bool) { g.cutOff.Store(cutOff) }
 
 // SetCutOff fails the readiness checks that name the function.
 func (f *Function) SetCutOff(cutOff bool) { f.cutOff.Store(cutOff) }
+
+// SetWeight changes what balancers are told; see package weight.
+func (g *Gateway) SetWeight(to int) { g.shed.Store(int64(weight.Full - to)) }
+
+// Weight is full until it is set.
+func (g *Gateway) Weight() int { return weight.Full - int(g.shed.Load()) }
+
+// Requested reports whether a client or another site has just sent the function a request.
+func (f *Function) Requested() bool {
+	at := time.Duration(f.lastAt.Load())
+	return at > 0 && f.gateway.now()-at < quietSpell
+}
 
 // unreadyFor answers a readiness check, which is about the functions that its query names, or else about any.
 func (g *Gateway) unreadyFor(uri string) *problem {
@@ -83,5 +100,5 @@ func (g *Gateway) answerHealthCheck(x *Exchange, uri string, id abi.Field) {
 			return
 		}
 	}
-	x.answer(response, id)
+	x.answer(response, id, abi.Field{Name: WeightHeader, Value: strconv.Itoa(g.Weight())})
 }
