@@ -26,7 +26,7 @@ func (r *run) launchGenerators(ctx context.Context) error {
 	for part := range parts {
 		job := load.Job{
 			Scenario: r.Scenario, Gateways: gateways, RecordPath: filepath.Join(r.scratch, fmt.Sprint("records-", part)),
-			NameBuyers: r.office.Audits(), FirstBuyer: uint64(part) << 32,
+			NameBuyers: r.office.Audits(), FirstBuyer: uint64(part) << 32, HeedWeights: true,
 		}
 		if parts > 1 {
 			job.Share = scenario.Share{Part: part, Parts: parts}

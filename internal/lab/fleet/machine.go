@@ -342,7 +342,7 @@ func (m *machine) play(ctx context.Context) error {
 func (m *machine) job() load.Job {
 	job := load.Job{
 		Scenario: m.Scenario, Share: *m.Load, Gateways: m.Layout.gateways(), RecordPath: m.recordPath(),
-		Patience: m.Settle, Overtime: farewell / 2, NameBuyers: m.office.Audits(), FirstBuyer: m.firstBuyer(),
+		Patience: m.Settle, Overtime: farewell / 2, NameBuyers: m.office.Audits(), FirstBuyer: m.firstBuyer(), HeedWeights: true,
 	}
 	if m.Home {
 		job.Home = m.summary.Node

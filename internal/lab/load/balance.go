@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -36,9 +37,14 @@ const (
 // A node is one gateway, as a load balancer sees it.
 type node struct {
 	name, host string
+	site       int
 	addr       netip.AddrPort
 	health     health
 	lastError  error // why it is refusing
+
+	// These are set by the goroutine that asks for its weight.
+	shed     atomic.Int32 // how far the weight that is heeded is below the full one
+	willShed atomic.Bool  // the last that it told is below
 
 	owed       int           // connections that are opening or await a response
 	quietSince time.Duration // when it last sent anything, or began to owe
@@ -74,7 +80,7 @@ func (g *generator) layOut() error {
 	known := map[string]bool{}
 	for _, member := range s.Fleet.Nodes() {
 		known[member.Name] = true
-		n := &node{name: member.Name, health: refusing, lastError: errors.New("the job names no gateway for it")}
+		n := &node{name: member.Name, site: member.SiteIndex, health: refusing, lastError: errors.New("the job names no gateway for it")}
 		g.nodes = append(g.nodes, n)
 		gateway, ok := g.job.Gateways[n.name]
 		if !ok {
@@ -93,6 +99,11 @@ func (g *generator) layOut() error {
 	for name := range g.job.Gateways {
 		if !known[name] {
 			return fmt.Errorf("the job has a gateway for %q, but the scenario's nodes are s0-n0 to %s", name, g.nodes[len(g.nodes)-1].name)
+		}
+	}
+	for _, site := range g.sites {
+		if slices.Contains(site.nodes, g.home) {
+			g.relief = chooseRelief(site.nodes, g.home)
 		}
 	}
 	g.chooseRefuge()
@@ -158,12 +169,15 @@ func (g *generator) sizePools() {
 	}
 }
 
-// route sends an unsent request, or queues it for a connection. It goes to its
-// own node if that is healthy, and leaves its site only if no node there is.
+// route sends an unsent request, or queues it for a connection. It goes to its own node if that is healthy
+// and its weight allows, and leaves its site only if no node there is healthy.
 func (g *generator) route(b *buyer) {
 	n := cmp.Or(g.home, g.nodes[b.Node])
 	if n.health != healthy {
 		n = g.standIn(b.Site)
+	}
+	if n != nil && n.health == healthy {
+		n = g.byWeight(n)
 	}
 	if n == nil {
 		home := g.nodes[b.Node]

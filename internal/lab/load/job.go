@@ -3,7 +3,7 @@
 //
 // It behaves like a site's load balancer: it avoids a node that refuses
 // connections or has been silent for 100 ms, leaves a site whose nodes all do,
-// and never resends a request of which it has written a byte.
+// heeds the weights that nodes tell, and never resends a request of which it has written a byte.
 // Time counts from when a request was due, so a
 // slow system cannot slow the load that judges it.
 //
@@ -33,10 +33,12 @@ type Job struct {
 	// "s0-n0": "http://127.0.0.1:8080". A node that is left out is never used,
 	// and its buyers go to the rest of its site.
 	Gateways map[string]string `json:"gateways"`
-	// Home, if set, takes all of the share's buyers while it is healthy. A
+	// Home, if set, takes all of the share's buyers while it is healthy and has its full weight. A
 	// generator on a node's own machine names that node, and so spares the
 	// network; the other gateways only stand in.
 	Home string `json:"home,omitempty"`
+	// HeedWeights asks the nodes for their weights, and shares each site's buyers out by those.
+	HeedWeights bool `json:"heed_weights,omitempty"`
 	// Start is the scenario's second 0. Leave it zero for Launch.
 	Start time.Time `json:"start,omitzero"`
 	// RecordPath is where every attempt's Record goes; empty for nowhere.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,9 +48,11 @@ type generator struct {
 	nodes  []*node // by the scenario's index
 	sites  []ring  // nodes that have a gateway
 	fleet  ring
-	refuge ring  // where the home's buyers go first when its site is lost; empty for anywhere
-	home   *node // of the job, or nil
-	heard  bool  // some node has answered
+	refuge ring    // where the home's buyers go first when its site is lost; empty for anywhere
+	home   *node   // of the job, or nil
+	relief []*node // those that share the home's buyers by weight, itself first
+	luck   *rand.Rand
+	heard  bool // some node has answered
 
 	browsers      *browsers // if the scenario has any, they stand in for the poller
 	poller        *poller
@@ -96,6 +99,11 @@ func run(ctx context.Context, job Job, start func() (time.Time, error), progress
 	if err := g.prepare(ctx); err != nil {
 		return nil, err
 	}
+	if job.HeedWeights {
+		asking, stop := context.WithCancel(ctx)
+		defer stop()
+		g.askWeights(asking)
+	}
 	if err := g.awaitStart(ctx, start); err != nil {
 		return nil, err
 	}
@@ -137,7 +145,7 @@ func newGenerator(job Job) (*generator, error) {
 		job: job, created: time.Now(), zero: never, end: never, nextProgress: never,
 		conns: map[int32]*conn{}, in: make([]byte, 64<<10), refill: refillBefore,
 		summary: Summary{Share: job.Share, Tally: report.NewTally(job.Scenario), Errors: map[string]int64{}},
-		reports: make(chan Progress, 16),
+		reports: make(chan Progress, 16), luck: job.Scenario.Rand(fmt.Sprint("balancer of ", job.Share)),
 	}
 	var records []uint64
 	g.functions, records = newFunctions(job.Scenario)

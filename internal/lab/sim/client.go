@@ -76,25 +76,30 @@ func (w *world) sendAttempt(b *buyer) {
 	}
 }
 
-// entry is the buyer's own node if that is healthy. Otherwise it is the next in
+// entry is the buyer's own node if that is healthy and its weight allows. Otherwise it is the next in
 // turn, and in another site only if no node of its own is healthy.
 func (w *world) entry(b *buyer) *node {
-	healthy := func(n *node) bool { return n != nil && n.open && (!n.paused || w.now < n.pausedAt+scenario.MaxSilence) }
-	if n := w.machines[b.Node].node; healthy(n) {
-		return n
+	if n := w.machines[b.Node].node; w.healthy(n) {
+		return w.byWeight(n)
 	}
 	home := w.sites[b.Site]
 	for _, orSilent := range [...]bool{false, true} {
 		for i, ring := range [...][]*machine{home.machines, w.machines} {
 			for range ring {
 				home.nextEntry[i]++
-				if n := ring[home.nextEntry[i]%len(ring)].node; healthy(n) || orSilent && n != nil && n.open {
+				if n := ring[home.nextEntry[i]%len(ring)].node; w.healthy(n) {
+					return w.byWeight(n)
+				} else if orSilent && n != nil && n.open {
 					return n
 				}
 			}
 		}
 	}
 	return nil
+}
+
+func (w *world) healthy(n *node) bool {
+	return n != nil && n.open && (!n.paused || w.now < n.pausedAt+scenario.MaxSilence)
 }
 
 func (n *node) admit(b *buyer) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ type site struct {
 	machines   []*machine
 	roundTrips []time.Duration // by site
 	nextEntry  [2]int          // the load balancer's turn, in the site and in the fleet
+	balancer   *rand.Rand
 }
 
 // A machine is what outlives a node's process: its wires, cores and disk, and
@@ -86,6 +88,7 @@ func (w *world) layOut() error {
 		s := &site{name: scenario.SiteName(i), index: i, roundTrips: slices.Clone(roundTrips[i])}
 		s.mbit, s.roundTrips[i] = cmp.Or(costs.SiteMbit, fleet.SiteLinkMbit), cmp.Or(costs.NodeRTT, fleet.NodeRTT)
 		s.setRate()
+		s.balancer = w.Scenario.Rand("balancer of " + s.name)
 		s.clock = &w.clock
 		if w.sideBySide {
 			s.clock = new(clock)

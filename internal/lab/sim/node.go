@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/weight"
 )
 
 // ordersPatience is how long a new node waits before it opens its gateway anyway.
@@ -54,6 +55,9 @@ type node struct {
 	cpuUsed, idleCPU float64
 
 	open    bool // to clients
+	scale   weight.Scale
+	reading weight.Reading
+	heeded  weight.Reading // by clients
 	clients buyerSet
 	peers   map[string]*peer
 	conns   []*conn
@@ -152,6 +156,7 @@ func (n *node) measureCores() {
 	used := cores.used(n.now)
 	n.idleCPU = max(0, 1-(used-n.cpuUsed)/cores.count/elapsed.Seconds())
 	n.cpuAt, n.cpuUsed = n.now, used
+	n.weigh(elapsed)
 	for _, d := range n.deployments {
 		d.core.Computed(elapsed, d.computed)
 		d.computed = 0

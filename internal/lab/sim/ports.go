@@ -35,7 +35,7 @@ func (p machinePort) Observe(int64) (seen plan.Observation, freeMemory int64) {
 		seen.Heat = &heat.Report{
 			Room: p.Scenario.Fleet.InstancesPerNode, FreeRoom: p.FreeRoom(), FreeMemory: freeMemory,
 			Slots: p.Scenario.Fleet.LinkSlots, FreeSlots: p.freeSlots(), Streams: p.bulkStreams(), Disk: p.diskRate,
-			Cores: p.machine.cores.count, IdleCPU: p.idleCPU,
+			Cores: p.machine.cores.count, IdleCPU: p.idleCPU, Weight: p.reading,
 		}
 		if p.Costs.SharedCores {
 			seen.Heat.Neighbours = len(p.machines) - 1
