@@ -151,5 +151,5 @@ func (n *surveyed) allowance() pool.Allowance {
 	if n.cores == 0 {
 		return pool.Allowance{}
 	}
-	return pool.Allowance{Cores: n.cores, Instances: max(n.target, n.mostInstances()), Outranks: n.lowerCores >= 1}
+	return pool.Allowance{Cores: n.cores, Instances: max(n.target, n.mostInstances()*btoi(!n.sheds()), btoi(n.sheds())), Outranks: n.lowerCores >= 1}
 }

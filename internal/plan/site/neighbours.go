@@ -54,12 +54,13 @@ func (s *survey) hasBusyNeighbours() bool {
 	return s.neighboursShare > tuning.CrowdedShare
 }
 
-// appeal weighs a holder's part of the function's instances. So a function with many holders leaves a node to one that has few.
+// appeal weighs a holder's part of the function's instances. So a function with many holders leaves a node to one that has few,
+// and a starved node has as few instances as it has buyers.
 func (s *survey) appeal(n *surveyed) float64 {
 	if s.neighboursShare == 0 {
-		return 1
+		return n.Heat.Weight.Share()
 	}
-	return s.policy.Appeal((s.crowds[n.index].instances - n.expects) / float64(max(1, n.Heat.Room)))
+	return n.Heat.Weight.Share() * s.policy.Appeal((s.crowds[n.index].instances - n.expects) / float64(max(1, n.Heat.Room)))
 }
 
 // disturbs says that a copy to the node would take cores from the requests of a higher priority.

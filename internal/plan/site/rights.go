@@ -10,7 +10,7 @@ import (
 )
 
 func (s *survey) slowerThanFleet(n *surveyed, factor float64) bool {
-	return plan.RelativeSpeed(n.Service, s.plan.Outlook.Service) < 1/factor
+	return n.sheds() || plan.RelativeSpeed(n.Service, s.plan.Outlook.Service) < 1/factor
 }
 
 func (s *survey) sluggish(n *surveyed) bool {

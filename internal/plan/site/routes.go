@@ -67,7 +67,7 @@ func (s *survey) commonRoutes() (_ *route.Table, places []uint32) {
 		spare += max(0, capacity-own)
 		if instances := max(n.Ready, min(n.target, n.Capacity), btoi(running == 0)); instances > 0 {
 			carries := tuning.Utilization * n.worth() * float64(instances)
-			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: roundWeight(max(carries/10, carries-own)), Free: n.Free * btoi(t.SlowRequests)})
+			t.Peers = append(t.Peers, route.Peer{Node: n.Name, Weight: roundWeight(max(carries/10, carries-own) * n.Heat.Weight.Share()), Free: n.Free * btoi(t.SlowRequests)})
 			places = append(places, n.place())
 		}
 	}
