@@ -114,7 +114,7 @@ func startHAProxy(t testing.TB, front door, first, second backend) {
 		"bind :80": "bind " + front.addr + "\n source " + proxySource, "maxconn 100000": "maxconn 400\n nbthread 2",
 		"10.0.0.1:7700": fmt.Sprint(first.gateway, " agent-port ", first.weightPort),
 		"10.0.0.2:7700": fmt.Sprint(second.gateway, " agent-port ", second.weightPort),
-		"fall 2": map[bool]string{false: "fall 2", true: "fall 2 check-ssl verify none"}[front.tls],
+		"fall 2":        map[bool]string{false: "fall 2", true: "fall 2 check-ssl verify none"}[front.tls],
 	} {
 		if !strings.Contains(config, from) {
 			t.Fatalf("the configuration has no %q", from)

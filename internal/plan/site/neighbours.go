@@ -60,7 +60,7 @@ func (s *survey) appeal(n *surveyed) float64 {
 	if s.neighboursShare == 0 {
 		return n.Heat.Weight.Share()
 	}
-	return n.Heat.Weight.Share() * s.policy.Appeal((s.crowds[n.index].instances - n.expects) / float64(max(1, n.Heat.Room)))
+	return n.Heat.Weight.Share() * s.policy.Appeal((s.crowds[n.index].instances-n.expects)/float64(max(1, n.Heat.Room)))
 }
 
 // disturbs says that a copy to the node would take cores from the requests of a higher priority.
