@@ -7,12 +7,16 @@ SCENARIO ?= scenarios/onsale-16.yaml
 # For the program in internal/testkit/suite, such as -race, -v or -run REGEXP.
 TEST_FLAGS ?=
 
-.PHONY: build dist test test-long lint lint-new demo bench generate generate-agents clean
+.PHONY: build dist packages test test-long lint lint-new demo bench generate generate-agents clean
 
 build:
 	go build -o bin/ ./cmd/...
 
-dist:
+# The image takes CRIU, curl, jq and IMAGE_PACKAGES from this machine's Debian packages. `make packages` needs none.
+dist: packages
+	deploy/package/image.sh bin/forktree dist $(IMAGE_PACKAGES)
+
+packages:
 	go build -trimpath -o bin/ ./cmd/forktree
 	rm -rf dist
 	deploy/package/build.sh bin/forktree dist

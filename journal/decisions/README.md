@@ -61,6 +61,7 @@ Read these first, in this order.
 - [fair-admission](fair-admission.md): sharing instances between clients, so that bots cannot take the sale
 - [large-bodies](large-bodies.md): a full connection must not fail every call on it
 - [draining](draining.md): others start before a node stops
+- [kubernetes](kubernetes.md): a chart, the least privileges, and nodes that leave for good
 - [deleting](deleting.md): removing a function without breaking its quota
 - [identity](identity.md): mutual TLS from one token, with no issuer
 

@@ -78,7 +78,7 @@ func (t *Tool) prove(ctx context.Context) error {
 	}
 	t.preload, t.shimmed = slices.Insert(t.preload, 0, library), true
 	if err := t.try(ctx); err != nil {
-		return fmt.Errorf("%s: %w; run the node with all of root's capabilities, outside a container, on a kernel with "+
+		return fmt.Errorf("%s: %w; run the node with root's capabilities (in a container, those of docs/kubernetes.md), on a kernel with "+
 			"CONFIG_CHECKPOINT_RESTORE, CONFIG_USERFAULTFD and CONFIG_SECCOMP_FILTER, or install a later CRIU", fails, err)
 	}
 	return nil

@@ -1,0 +1,6 @@
+apiVersion: v2
+name: forktree
+description: Autoscaler that clones warm instances across machines
+home: https://github.com/forktree/forktree
+version: 0.3.0
+kubeVersion: ">=1.30.0-0"
