@@ -367,6 +367,7 @@ type SiteSummary struct {
 	Serving  []string
 	Holders  []string // can send the whole image
 	Arriving []string
+	Filling  []string `cbor:",omitempty"` // with standby copies, while the site has no other
 	Doors    []string // the next to be given the image
 	Short    []string // of rights
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // planStandbyImports names, for each site that wants a standby copy and has none, the
-// nearest site that has the whole image and is not yet sending it to too many.
+// nearest site that has the image, or has begun to get it, and is not yet sending it to too many.
 func (c *census) planStandbyImports() {
 	byIndex := make([]*counted, len(c.Sites))
 	byName := make(map[string]*counted, len(c.counted))
@@ -19,7 +19,7 @@ func (c *census) planStandbyImports() {
 	}
 	wants := func(s *counted) bool { return s != nil && s.WantsStandby && s.Copy == plan.None }
 	feeds := func(from, to *counted) bool {
-		return from != nil && from.Copy == plan.Whole && c.Map.distances[to.index][from.index] < tuning.CutOff
+		return from != nil && len(from.standbyParents()) > 0 && c.Map.distances[to.index][from.index] < tuning.CutOff
 	}
 	children := map[string]int{}
 	for site, from := range c.standbyImports {
@@ -35,7 +35,7 @@ func (c *census) planStandbyImports() {
 		}
 		if _, assigned := c.standbyImports[s.name]; !assigned {
 			at := slices.IndexFunc(c.Map.nearest[s.index], func(near int) bool {
-				return feeds(byIndex[near], s) && children[byIndex[near].name] < tuning.StandbyChildren
+				return feeds(byIndex[near], s) && children[byIndex[near].name] < tuning.StandbyChildren && !c.importsThrough(byIndex[near].name, s.name)
 			})
 			if at < 0 {
 				continue
@@ -44,6 +44,21 @@ func (c *census) planStandbyImports() {
 			c.standbyImports[s.name] = from
 			children[from]++
 		}
-		s.plan.StandbyImport = byName[c.standbyImports[s.name]].Holders
+		s.plan.StandbyImport = byName[c.standbyImports[s.name]].standbyParents()
 	}
+}
+
+func (s *counted) standbyParents() []string {
+	if s.Copy == plan.Whole {
+		return s.Holders
+	}
+	return s.Filling
+}
+
+// importsThrough reports whether a site is the other one, or takes its standby copy by way of it.
+func (c *census) importsThrough(site, other string) bool {
+	for site != other && site != "" {
+		site = c.standbyImports[site]
+	}
+	return site == other
 }

@@ -38,7 +38,7 @@ func (s *survey) orderLoads(joiners []joiner) (others []joiner) {
 			others = append(others, j)
 			continue
 		}
-		feed := s.policy.Feed(s.feedFrom(s.wholeHolders(j.surveyed, nil), j.surveyed), s.fn.Publishers)
+		feed := s.policy.Feed(s.feedFrom(s.wholeHolders(j.surveyed), j.surveyed), s.fn.Publishers)
 		feed.DiskFirst = true
 		mode := s.policy.Mode(plan.ModeFacts{NearParent: true, FreeSlots: true, Serving: j.Serving, Unhurried: s.unhurried(j.surveyed)})
 		if mode.Lazy {

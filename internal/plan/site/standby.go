@@ -14,8 +14,7 @@ import (
 )
 
 // A standby copy goes into a node's idle memory or its disk cache. It is apart from all other planning: its node reports
-// no copy until it is whole. It is slow, so it comes only from nodes that have the whole image, and nothing else ever
-// waits behind it.
+// no copy until it is whole. It is slow, so only other standby copies ever wait behind it.
 
 // A tier is where a node keeps images.
 type tier int
@@ -235,11 +234,8 @@ func (n *Node) hasSpare() bool {
 // orderStandby returns nil if no parent is free to send the image.
 func (s *survey) orderStandby(n *surveyed, t tier) *standbyCopy {
 	c := &standbyCopy{at: s.Now}
-	children := map[string]int{}
-	for to, other := range s.standby.copies {
-		children[other.parent] += btoi(to.tier <= t)
-	}
-	parents := s.wholeHolders(n, children)
+	children := s.standbyChildren(t)
+	parents := s.best(tuning.Few, func(from *surveyed) bool { return s.feedsStandby(from, n) }, byChildren(children))
 	if !n.complete() && !n.cached() {
 		if len(parents) == 0 && !s.fillsStandby() {
 			s.standby.wantsImport, parents = true, s.plan.StandbyImport
@@ -262,10 +258,40 @@ func (s *survey) orderStandby(n *surveyed, t tier) *standbyCopy {
 	return c
 }
 
-// wholeHolders names the best few of the site's other nodes that could send all of the image, given the children that they have.
-func (s *survey) wholeHolders(to *surveyed, children map[string]int) []string {
-	holds := func(n *surveyed) bool { return n != to && (n.complete() || n.cached()) }
-	return s.best(tuning.Few, holds, func(n *surveyed) int { return 3*children[n.Name] + btoi(n.Ready > 0) + btoi(!n.complete()) })
+// standbyChildren counts the copies that each node sends into that tier, or a more urgent one.
+func (s *survey) standbyChildren(t tier) map[string]int {
+	children := map[string]int{}
+	for to, c := range s.standby.copies {
+		children[c.parent] += btoi(to.tier <= t)
+	}
+	return children
+}
+
+// feedsStandby says whether a node can be another's parent. One whose own copy has begun passes each chunk on as it comes.
+func (s *survey) feedsStandby(from, to *surveyed) bool {
+	if from.complete() || from.cached() {
+		return from != to
+	}
+	// A copy that was cancelled may have left children, and must not begin again below them.
+	for name, depth := from.Name, 0; name != to.Name && depth <= len(s.standby.copies); depth++ {
+		c := s.standby.copies[destination{name, memory}]
+		if c == nil {
+			return from.passesOn()
+		}
+		name = c.parent
+	}
+	return false
+}
+
+func (n *surveyed) passesOn() bool { return n.current && n.Standby == standby.Filling }
+
+func byChildren(children map[string]int) func(*surveyed) int {
+	return func(n *surveyed) int { return 3*children[n.Name] + btoi(n.Ready > 0) + btoi(!n.complete()) }
+}
+
+// wholeHolders names the best few of the site's other nodes that could send all of the image.
+func (s *survey) wholeHolders(to *surveyed) []string {
+	return s.best(tuning.Few, func(n *surveyed) bool { return n != to && (n.complete() || n.cached()) }, byChildren(nil))
 }
 
 // feedFrom returns a feed for a node that has no peers.

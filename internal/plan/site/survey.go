@@ -366,6 +366,8 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Copy = plan.Whole
 	case len(sum.Arriving) > 0:
 		sum.Copy = plan.Arriving
+	default:
+		sum.Filling = s.best(tuning.Few, (*surveyed).passesOn, byChildren(s.standbyChildren(disk)))
 	}
 	return sum
 }
