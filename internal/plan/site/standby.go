@@ -201,21 +201,22 @@ func (p *step) improveStandby(surveys []*survey, sites [tiers]standby.Site) {
 	for _, s := range surveys {
 		s.standby.wantsImport = false
 	}
-	noticed := 0 // copies to nodes that have little to spare
+	notices := p.noticeCopies(surveys)
+	noticed := 0
 	for t := range tiers {
 		for i, n := range sites[t].Nodes {
-			noticed += btoi(slices.Contains(n.Holds, standby.Filling) && !p.Nodes[i].hasSpare())
+			noticed += btoi(slices.Contains(n.Holds, standby.Filling) && notices[i])
 		}
 		sites[t].Improve(func(c standby.Copy) bool {
 			s, node := surveys[c.Function], p.Nodes[c.Node]
-			if !node.hasSpare() && noticed >= backgroundCopies(len(p.Nodes)) {
+			if notices[c.Node] && noticed >= backgroundCopies(len(p.Nodes)) {
 				return false
 			}
 			ordered := s.orderStandby(s.member(node.Name), t)
 			if ordered == nil {
 				return false
 			}
-			noticed += btoi(!node.hasSpare())
+			noticed += btoi(notices[c.Node])
 			for _, f := range c.Displaces {
 				ordered.Displaces = append(ordered.Displaces, surveys[f].fn.Name)
 			}
@@ -227,8 +228,16 @@ func (p *step) improveStandby(surveys []*survey, sites [tiers]standby.Site) {
 	}
 }
 
-func (n *Node) hasSpare() bool {
-	return n.Heat.IdleCPU >= tuning.SpareCPU && n.Heat.Link >= tuning.SpareLink
+// noticeCopies says, by node, whether its buyers would feel a standby copy.
+func (p *step) noticeCopies(surveys []*survey) []bool {
+	notices := make([]bool, len(p.Nodes))
+	for _, s := range surveys {
+		for _, n := range s.members {
+			spare := n.Heat.IdleCPU >= tuning.SpareCPU && n.Heat.Link >= tuning.SpareLink
+			notices[n.index] = notices[n.index] || n.Active() && !spare
+		}
+	}
+	return notices
 }
 
 // orderStandby returns nil if no parent is free to send the image.
