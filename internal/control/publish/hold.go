@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -26,23 +26,27 @@ func (p *Publisher) awaitLastRelease(ctx context.Context, function string, progr
 func (p *Publisher) isStillCopied(ctx context.Context, function string) bool {
 	view := p.config.Catalog.View()
 	fn := view.Functions[function]
+	var nodes []string
+	for _, member := range view.Members {
+		nodes = append(nodes, member.Name)
+	}
 	since := time.Since(fn.Published).Abs() // its publisher's clock may be ahead
-	return len(fn.Outgoing) > 0 && since < takeover.Limit && takeover.HoldsNextRelease(since, p.askProgress(ctx, view.Members, fn))
+	return len(fn.Outgoing) > 0 && since < takeover.Limit && takeover.HoldsNextRelease(since, p.askProgress(ctx, p.timing.tick, nodes, fn.Spec.Name, fn.Snapshot.ID()))
 }
 
-// askProgress leaves zeros for the nodes that do not answer at once.
-func (p *Publisher) askProgress(ctx context.Context, members []catalog.Member, fn catalog.Function) []takeover.Progress {
-	ctx, cancel := context.WithTimeout(ctx, p.timing.tick)
+// askProgress leaves zeros for the nodes that do not answer within the patience.
+func (p *Publisher) askProgress(ctx context.Context, patience time.Duration, nodes []string, function string, id snapshot.ID) []takeover.Progress {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	nodes, id := make([]takeover.Progress, len(members)), fn.Snapshot.ID()
+	all := make([]takeover.Progress, len(nodes))
 	var asking errgroup.Group
 	asking.SetLimit(askedAtOnce)
-	for i, member := range members {
+	for i, node := range nodes {
 		asking.Go(func() (err error) {
-			nodes[i], err = p.config.Peers.Progress(ctx, member.Name, fn.Spec.Name, id)
+			all[i], err = p.config.Peers.Progress(ctx, node, function, id)
 			return err
 		})
 	}
 	_ = asking.Wait()
-	return nodes
+	return all
 }

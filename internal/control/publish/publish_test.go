@@ -89,8 +89,11 @@ func (f fleet) HasCopy(ctx context.Context, node string, id snapshot.ID) (bool, 
 	return err == nil && f[node].HasCopy(id), err
 }
 
-func (fleet) Progress(context.Context, string, string, snapshot.ID) (takeover.Progress, error) {
-	return takeover.Progress{}, nil
+func (f fleet) Progress(_ context.Context, node, _ string, id snapshot.ID) (progress takeover.Progress, _ error) {
+	if f[node].config.Depot.Peek(id) != nil {
+		progress.Arrived = 1
+	}
+	return progress, nil
 }
 
 func (f fleet) Unfit(ctx context.Context, node string, m snapshot.Manifest) (string, error) {

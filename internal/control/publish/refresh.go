@@ -187,5 +187,20 @@ func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot
 			})
 		}
 		sending.Wait()
-	}, base.Stored...)
+	}, p.quickestToPatch(ctx, function, base)...)
+}
+
+// quickestToPatch names a node that has a patch's base in memory, or else those that must first load it from their disks.
+func (p *Publisher) quickestToPatch(ctx context.Context, function string, base catalog.Revision) []string {
+	if len(base.Stored) == 0 {
+		return nil
+	}
+	nodes := candidates(p.config.Catalog.View().Members, p.config.Name, inService, base.Stored...)
+	nodes = nodes[:min(len(nodes), 2*candidatesAtOnce)]
+	for i, progress := range p.askProgress(ctx, p.timing.tick/4, nodes, function, base.Snapshot.ID()) {
+		if progress.Arrived == 1 {
+			return nodes[i : i+1]
+		}
+	}
+	return base.Stored
 }

@@ -211,16 +211,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 		}
 	})
 
-	err := ErrNotStored
-	if stored != nil {
-		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error { return load(ctx, img, file) })
-		d.condemn(stored, err)
-	}
-	if short != nil && err == nil {
-		d.unpinShortcut(short)
-	} else if short != nil && d.patchImage(ctx, short, o, img) {
-		err = nil
-	}
+	err := d.makeImage(ctx, o, img, stored, short)
 	if err != nil && ctx.Err() == nil && img.Err() == nil {
 		err = d.loadOrDownload(ctx, e, feed)
 	}
@@ -250,6 +241,28 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	d.tidyAndUnlock()
 	d.config.Event(done)
 	d.config.Changed(img.ID())
+}
+
+// makeImage fills an image from a stored copy and a shortcut, either of which may be nil.
+func (d *Depot) makeImage(ctx context.Context, o order, img *image.Image, stored *storedCopy, short *shortcut) error {
+	// A stored patch reads a twentieth of what the copy would, which is then not in the page cache either.
+	if short != nil && short.base != nil && len(o.feed.Lazy) == 0 && d.copyOf(short.patch.Manifest.ID()) != nil {
+		if d.patchImage(ctx, short, order{manifest: o.manifest, successor: true}, img) {
+			return nil
+		}
+		short = nil
+	}
+	err := ErrNotStored
+	if stored != nil {
+		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error { return load(ctx, img, file) })
+		d.condemn(stored, err)
+	}
+	if short != nil && err == nil {
+		d.unpinShortcut(short)
+	} else if short != nil && d.patchImage(ctx, short, o, img) {
+		return nil
+	}
+	return err
 }
 
 // load fills an image from the stored copy, taking faults out of turn.

@@ -128,3 +128,18 @@ func TestRollbackToACachedRevisionIsPatchedAndNotRacedByTheNetwork(t *testing.T)
 		t.Errorf("%d bytes of the snapshot travelled", n.received())
 	}
 }
+
+func TestPublisherMakesItsImageFromThePatchWithoutReadingItsCopy(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a1")
+	a1 := f.publisher("a1")
+	base := f.manifest
+	f.awaitRight(a1.fetch(from()))
+	f.restart()
+	f.publishAfter(a1, base)(&a1.config)
+	check(t, os.Truncate(a1.Path(f.manifest.ID()), 1<<20))
+	f.awaitRight(a1.fetch(from()))
+	if !a1.hasCopy(f.manifest.ID()) {
+		t.Error("the copy was read, and so found to be cut off")
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/sys/cores"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // basePatience is how long a deploy waits for the snapshot that it replaces, before it does without patches.
@@ -43,7 +44,7 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 	defer cores.Hold()()
 	ctx = d.onIdleCores(ctx)
 	s := &saving{Depot: d, seal: sync.OnceValues(func() (*snapshot.Sealed, error) { return snapshot.Seal(ctx, contents) })}
-	s.claimed, s.failed = make(chan struct{}), make(chan struct{})
+	s.claimed, s.failed, s.patched = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	// Each gives its patch, or is closed without one.
 	forward, back := make(chan *snapshot.Manifest, 1), make(chan *snapshot.Manifest, 1)
 	go func() {
@@ -56,7 +57,7 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 	}()
 	sealed, err := s.seal()
 	if err == nil {
-		err = d.writeSealed(ctx, sealed, sync.OnceFunc(func() { close(s.claimed) }), progress)
+		err = d.writeSealed(ctx, sealed, s.patched, sync.OnceFunc(func() { close(s.claimed) }), progress)
 	}
 	if err != nil {
 		close(s.failed)
@@ -85,6 +86,7 @@ type saving struct {
 	seal func() (*snapshot.Sealed, error)
 	// One is closed once the snapshot has its space on the disk, or cannot be stored. No patch is written before.
 	claimed, failed chan struct{}
+	patched         chan struct{} // closed once it is clear that the snapshot will travel as a patch
 }
 
 func (s *saving) warn(ctx context.Context, err error) {
@@ -129,6 +131,7 @@ func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back cha
 	if diff == nil {
 		return err
 	}
+	close(s.patched)
 	forward <- s.savePatch(ctx, diff.Forward())
 	if !former.Kept {
 		return nil
@@ -141,7 +144,8 @@ func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back cha
 }
 
 // writeSealed calls claimed once the copy needs no more space.
-func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, claimed func(), progress func(done, total int64)) error {
+func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, patched <-chan struct{}, claimed func(),
+	progress func(done, total int64)) error {
 	defer sealed.DropPayloads()
 	m := sealed.Manifest()
 	var mu sync.Mutex // guards done, and keeps the reports in order
@@ -149,6 +153,9 @@ func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, claime
 	err := d.write(ctx, m, nil, func(ctx context.Context, w *snapshot.Writer) error {
 		claimed()
 		return sealed.WriteTo(ctx, w, func(bytes int) {
+			if poll.Closed(patched) {
+				w.Uncache()
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			was := done

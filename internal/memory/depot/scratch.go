@@ -50,7 +50,10 @@ func (d *Depot) fillScratch(ctx context.Context, img *image.Image, feed source.F
 	defer cores.Hold()()
 	err := ErrNotStored
 	if stored := d.copyOf(img.ID()); stored != nil {
-		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error { return load(ctx, img, file) })
+		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error {
+			file.Uncache()
+			return load(ctx, img, file)
+		})
 		d.condemn(stored, err)
 	} else if d.cache.Has(img.ID()) {
 		err = awaitLoad(ctx, d.cache.Load(ctx, img, true), img, err)

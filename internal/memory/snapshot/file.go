@@ -38,12 +38,13 @@ var errWrongSize = errors.New("its size is wrong")
 // A File is an open stored copy. It is safe for concurrent use.
 type File struct {
 	r        io.ReaderAt
-	closer   io.Closer
+	file     *os.File
 	manifest Manifest
 	order    []int
 	spans    []span      // by chunk index
 	cipher   cipher.AEAD // nil if it is in the clear
 	trusted  bool        // see TrustCipher
+	uncached bool        // see Uncache
 	outdated bool        // it is not under the first of the keys that it was opened with
 }
 
@@ -79,7 +80,7 @@ func openFile(path string, keys []Key, anySize bool) (*File, error) {
 		file.Close()
 		return nil, fmt.Errorf("%w %s: %w", ErrBadFile, path, err)
 	}
-	f.closer = file
+	f.file = file
 	return f, nil
 }
 
@@ -159,6 +160,9 @@ func (f *File) Manifest() Manifest { return f.manifest }
 // Order returns the chunks' indexes in sending order. Callers must not change it.
 func (f *File) Order() []int { return f.order }
 
+// Uncache is Writer.Uncache for a file that is about to be read once, in sending order.
+func (f *File) Uncache() { f.uncached = true }
+
 // WithChunk reads and verifies chunk i, and lends it to use.
 func (f *File) WithChunk(i int, use func(Chunk) error) error {
 	buf := chunkBuffers.Get().(*[maxStoredSize]byte)
@@ -166,6 +170,9 @@ func (f *File) WithChunk(i int, use func(Chunk) error) error {
 	sealed := buf[:f.spans[i].size]
 	if n, err := f.r.ReadAt(sealed, f.spans[i].offset); n < len(sealed) {
 		return fmt.Errorf("%w: reading chunk %d: %v", ErrBadFile, i, err)
+	}
+	if at := f.spans[i].offset; f.uncached && at%flushEvery < int64(len(sealed)) {
+		uncache(f.file, at-flushEvery)
 	}
 	if f.cipher != nil {
 		var err error
@@ -209,7 +216,7 @@ func (f *File) Intact(ctx context.Context) Bitmap {
 }
 
 // Close closes the file.
-func (f *File) Close() error { return f.closer.Close() }
+func (f *File) Close() error { return f.file.Close() }
 
 // VerifyFile checks that path holds every chunk of one snapshot, intact.
 func VerifyFile(path string, keys ...Key) (Manifest, error) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -210,6 +211,7 @@ type Writer struct {
 	file     *os.File
 	cipher   cipher.AEAD // nil for a copy in the clear
 	reserve  int64       // bytes that the copy had to leave free
+	uncached atomic.Bool // see Uncache
 
 	mu       sync.Mutex // guards the fields below
 	head     []byte     // up to the end of the table, which grows with each chunk
@@ -320,8 +322,22 @@ func (w *Writer) writeAt(i int, sealed []byte, offset int64) error {
 	w.mu.Unlock()
 	if passed := (offset + int64(len(sealed))) / flushEvery * flushEvery; passed > offset {
 		_ = unix.SyncFileRange(int(w.file.Fd()), passed-flushEvery, flushEvery, unix.SYNC_FILE_RANGE_WRITE) // Commit meets any error
+		if w.uncached.Load() {
+			uncache(w.file, passed-flushEvery)
+		}
 	}
 	return err
+}
+
+// Uncache is for a copy that will not be read soon. From now on it leaves the page cache as it reaches the disk, so the
+// same few pages serve again. A virtual machine may supply new ones at a seventh of its disk's speed.
+func (w *Writer) Uncache() { w.uncached.Store(true) }
+
+// uncache frees the cached pages of a file's first bytes, but for those that the disk has yet to take.
+func uncache(file *os.File, bytes int64) {
+	if bytes > 0 {
+		_ = unix.Fadvise(int(file.Fd()), 0, bytes, unix.FADV_DONTNEED) // a file system without a cache may refuse
+	}
 }
 
 // Put verifies a sealed chunk and adds it.
