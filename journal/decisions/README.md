@@ -100,6 +100,8 @@ Read these first, in this order.
 ## Fewer bytes, from nearer
 
 - [patches](patches.md): a chunk travels once, and a moved heap travels as deltas
+- [fresh-memory](fresh-memory.md): a reprice on virtual machines waits for new pages
+- [standby-relays](standby-relays.md): a standby copy passes its chunks on while it arrives
 - [ready-through-a-release](ready-through-a-release.md): standby images stay usable until their successors are whole
 - [disk-cache](disk-cache.md): images on the nodes' disks
 - [hot-chunks](hot-chunks.md): only a server's hot chunks in memory, which did not win
