@@ -269,12 +269,8 @@ func (g *generator) tend(n *node, now time.Duration, refill, avoided int) {
 		n.nextProbe = now + max(probeEvery, time.Duration(avoided)*probeGap)
 		if g.browsers != nil {
 			g.greet(n)
-		} else if last := len(n.idle) - 1; last >= 0 {
-			c := n.idle[last]
-			n.idle = n.idle[:last]
-			g.send(c, nil)
 		} else {
-			g.dial(n, true)
+			g.check(n)
 		}
 	}
 }

@@ -216,6 +216,7 @@ func (g *generator) receive(c *conn) {
 	}
 	if len(data) > 0 {
 		c.node.health, c.node.quietSince = healthy, g.now()
+		g.site.hear(c.node)
 	}
 	if c.state == idle {
 		c.last.ExtraBytes += len(data)

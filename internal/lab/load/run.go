@@ -54,6 +54,8 @@ type generator struct {
 	luck   *rand.Rand
 	heard  bool // some node has answered
 
+	site siteWatch
+
 	browsers      *browsers // if the scenario has any, they stand in for the poller
 	poller        *poller
 	conns         map[int32]*conn
@@ -154,6 +156,7 @@ func newGenerator(job Job) (*generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.site = g.newSiteWatch()
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
 	}
@@ -321,6 +324,7 @@ func (g *generator) dispatch(now time.Duration) {
 
 func (g *generator) keepHouse(now time.Duration) {
 	g.nextTick = now + tick
+	g.watchSite(now)
 	avoided := g.avoided()
 	for _, n := range g.fleet.nodes {
 		g.tend(n, now, g.refill, avoided)
