@@ -74,3 +74,26 @@ node and 38,236 a drained one. None exceeded the quota, or fenced a node that wa
   arrives. But nodes already echo the open scale-out, and a report that does so was written after it began. Only those count now. It takes no clock and no new
   message, and a result may come one report later: 25 ms, or 0.5 s from a node that has no buyers of its own. 58830 is kept in `testdata/failed`. Other changes had
   moved 41404 off the case, so it was not replayed.
+
+## Why it began late
+
+On machines the command began 3.4 s after a site was killed, for a patience of 1 s. Twelve real nodes on ten cores did the same: with 40 ms
+requests, a quota of 60 and the lead in the dead site, it began 3.2 s after the new lead took over. Nothing was stuck. These waits follow
+each other in the code, and add up to that:
+
+| Wait | Was | Now |
+|---|---|---|
+| The new lead gathers reports, and its own node hears the count | 0.4 s | the same |
+| Rights may only be changing hands | 0.4 s, and up to 2 s if they had just been | none, if nodes have stopped reporting |
+| The patience, and the next round of probes | 1.2 s; three rounds, which take 3 s if the ports are silent | 0.2 s; two rounds |
+| The last look before powering off | 1 s more | it is the patience's last second |
+| The command began, after the new lead took over | 3.2 s | 1.7 s |
+| Lost, in one run each | 6.4% | 2.9% |
+
+No command starts before the patience is over, and the last look counts as the third probe. It has its own guard against a frozen lead.
+A round that finds etcd electing is made again at the next look. When to probe is now `fencing.Pace`, which the simulator shares. The simulator
+had lacked the last look, and so began a second too soon.
+
+**Rights went to the lead,** and took two rounds of planning to spread. The transaction that takes them now deals them to up to 16 nodes, the
+emptiest of those that hold rights of the function. It is guarded by each heir's record, as a gift is, and what an heir cannot take goes
+to the lead. The model has such a bequest to a third node, and Spin finds no flaw. The two changes were measured only together.

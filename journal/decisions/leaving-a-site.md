@@ -42,3 +42,20 @@ A link that carries under about twice the bare traffic still collapses. The bala
 
 **No promise was shown to break.** The third allows the checkout 11.25 s, and the run waited 5. The checker now counts such silence
 as not checked, which makes the run invalid, and as a breach only after the whole time.
+
+## A site cost 200 ms, and not 100
+
+On 32 machines, requests at dead nodes were 210 to 220 ms of the dead site's traffic, even for functions of 3 ms. A killed node's sockets close
+late, so it is silent. Each generator left its own node after 100 ms, and then tried the site's other nodes, which it had no reason to doubt, for 100 more.
+A site's one balancer has requests open at them all, and would leave all at once.
+
+A generator now checks three neighbours once its node has been silent for 20 ms. If nobody of the site has answered 80 ms later, it leaves the site.
+With eight nodes on loopback and a frozen site, 79 and 68 requests at dead nodes became 30 and 30, which is 118 ms of that site's traffic.
+**This mends the lab, and makes the product no better.**
+
+What the product could still save in that second is small:
+
+| Part | Of all requests, on 128 nodes | |
+|---|---|---|
+| The first 100 ms of silence | 0.3% | A helper process that shares the node's memory would let its sockets close before that is freed. It helps only where a process dies and its machine does not, so it was not built |
+| Requests that peers had forwarded to the site | 0.03% | A peer gets no more after 60 ms of silence. These may have run, and only an `idempotent` function's may be sent again, which is done when the connection ends. To do it sooner would run a slow node's twice; not built |
