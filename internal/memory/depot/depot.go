@@ -99,6 +99,7 @@ type Depot struct {
 	server  *link.Server
 	client  *link.Client
 	reserve *reserve.Reserve
+	cushion *reserve.Cushion
 
 	ctx     context.Context // cancelled by Close
 	cancel  context.CancelCauseFunc
@@ -148,7 +149,7 @@ func Open(config Config) (*Depot, error) {
 	}
 	d.server = &link.Server{Slots: d.slots, Find: d.findOrRelay, Hold: config.Hooks.HoldStream, Client: d.client}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
-	d.reserve = reserve.New(d.ctx, config.Log)
+	d.reserve, d.cushion = reserve.New(d.ctx, config.Log), reserve.NewCushion(d.ctx)
 	d.openCache()
 	if err := d.openStore(); err != nil {
 		d.cancel(err)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/link"
 	"github.com/forktree/forktree/internal/memory/snapshot"
@@ -87,6 +88,9 @@ func (d *Depot) Acquire(id snapshot.ID) (img *image.Image, release func(), ok bo
 	}
 	e.pins++
 	e.stopAwaiting()
+	if e.isServers() {
+		d.cushion.Give()
+	}
 	return e.image, sync.OnceFunc(func() { d.unpin(e, &e.pins) }), true
 }
 
@@ -157,14 +161,18 @@ func (d *Depot) Expect(size image.Size) {
 	d.fitExtrasLocked()
 }
 
-// fitExtrasLocked gives what the images and instances leave free to two things
-// that only save time: compressed payloads, and the blank. The payloads of
-// images in use come first, then the blank, and then the other payloads.
+// fitExtrasLocked gives what the images and instances leave free to things
+// that only save time. The compressed payloads of images in use come first, then the
+// blank, the other payloads, and a cushion no larger than the largest image of a server.
 func (d *Depot) fitExtrasLocked() {
 	free, _ := d.memoryLocked()
 	room := d.config.StandbyLimit
 	var counted []*entry
+	var cushion int64
 	for _, e := range d.byWantLocked() {
+		if e.isServers() {
+			cushion = max(cushion, e.image.Manifest().MemoryBytes)
+		}
 		if d.countsLocked(e) {
 			room, counted = room-e.footprint(), append(counted, e)
 		} else {
@@ -176,7 +184,11 @@ func (d *Depot) fitExtrasLocked() {
 	for _, e := range counted {
 		e.fitPayloads(&room)
 	}
+	d.cushion.Keep(min(cushion, room))
 }
+
+// isServers reports whether the image is that of an ordinary server, whose collector goes through much new memory before it reuses any.
+func (e *entry) isServers() bool { return e.image.Manifest().Runtime == manifest.RuntimeProcess }
 
 // fitPayloads takes the payloads' bytes from room, or else drops them.
 func (e *entry) fitPayloads(room *int64) {

@@ -139,7 +139,7 @@ type Stats struct {
 	Load
 	ImageBytes int64 // what the images take once whole, with the compressed payloads that they keep
 
-	ReserveBytes, ReserveMissingBytes int64 // touched for the next image, and still to be
+	ReserveBytes, ReserveMissingBytes int64 // touched for the next image and clones, and still to be
 	StandbyBytes                      int64 // all that counts against the standby limit
 
 	BytesSent, BytesReceived map[snapshot.ID]map[string]int64 // of sealed chunks, by snapshot and peer
@@ -182,6 +182,8 @@ func (d *Depot) Stats() Stats {
 		s.ImageBytes += e.footprint() + e.payloadBytes()
 	}
 	s.ReserveBytes, s.ReserveMissingBytes = d.reserve.Bytes()
+	held, missing := d.cushion.Bytes()
+	s.ReserveBytes, s.ReserveMissingBytes = s.ReserveBytes+held, s.ReserveMissingBytes+missing
 	s.StandbyBytes = s.ReserveBytes
 	within, _ := d.fitStandbyLocked(d.byWantLocked(), d.config.StandbyLimit)
 	for _, e := range within {
