@@ -44,10 +44,16 @@ var (
 	beginCall        = []byte{opLocalGet, 0x01, opI32Const, 0x08, opI32Sub}
 	openBlock        = []byte{opBlock, voidBlock}
 	openLoop         = []byte{opLoop, voidBlock}
+
+	// Go keeps each uint32 in 64 bits, and masks it before most uses. That compiles to a load and an and, and the other
+	// form to a move, which takes no cycle.
+	maskLowHalf   = []byte{opI64Const, 0xff, 0xff, 0xff, 0xff, 0x0f, 0x83} // i64.and
+	extendLowHalf = []byte{0xa7, 0xad, 0x01, 0x01, 0x01, 0x01, 0x01}       // i32.wrap_i64, i64.extend_i32_u, nop
 )
 
 // parseGoFunction reports false for a body of any other shape.
 func parseGoFunction(body []byte) (f goFunction, ok bool) {
+	body = bytes.Clone(body) // masks are replaced in it
 	r := reader{rest: body}
 	for locals := r.uint32(); locals > 0 && r.err == nil; locals-- {
 		r.uint32()
@@ -120,6 +126,8 @@ func (f *goFunction) readSegment(r *reader, index int, hasLoop bool) bool {
 		case in.op == opEnd:
 			s.code, r.rest = code[:at], code[at:]
 			return true
+		case bytes.Equal(code[lastAt[1]:end], maskLowHalf):
+			copy(code[lastAt[1]:], extendLowHalf)
 		case in == instruction{opLocalSet, pcLocal} || in == instruction{opLocalTee, pcLocal}:
 			pcIsSet = true
 		case in == instruction{opLocalGet, pcLocal} && !pcIsSet: // Go uses it only as a scratch register

@@ -38,6 +38,7 @@ func randomGoFunction(random *rand.Rand, name string) (text string, resumable []
 	for i := range count {
 		text += fmt.Sprintf(`end (local.set 2 (i64.add (local.get 2) (i64.const %d)))
 			(global.set $path (i64.mul (i64.add (global.get $path) (local.get 2)) (i64.const 0x1e3779b97f4a7c15)))
+			(local.set 2 (i64.xor (local.get 2) (i64.and (global.get $path) (i64.const 0xffffffff))))
 			block call $burn br_if $unwind end `, i+1)
 		jump := fmt.Sprintf("i32.const %d local.set 0 br $jump ", anyPC(min(max(i-reach+random.IntN(2*reach+2), 0), count-1)))
 		switch kind := random.IntN(8); {
@@ -82,6 +83,8 @@ func TestStraightenedFunctionsTakeTheSamePaths(t *testing.T) {
 	for i, pcs := range resumable {
 		if at := len(before) - functions + i; bytes.Equal(before[at], after[at]) {
 			t.Fatalf("function %d was left as it was", i)
+		} else if !bytes.Contains(before[at], maskLowHalf) || bytes.Contains(after[at], maskLowHalf) {
+			t.Fatalf("function %d kept its masks", i)
 		}
 		for _, pc := range pcs {
 			for seed := range int64(4) {
