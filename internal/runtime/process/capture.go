@@ -129,7 +129,7 @@ func (w *warmup) settle(ctx context.Context, p parent, fragile bool, e *parentEv
 			return err
 		}
 	}
-	if err := w.dropGarbage(ctx, p.instance); err != nil {
+	if err := w.dropGarbage(ctx, p.instance, e.workload.compiledAt); err != nil {
 		return err
 	}
 	p.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get

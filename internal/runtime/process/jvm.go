@@ -28,6 +28,8 @@ const parentJVMOptions = "-XX:+StartAttachListener -XX:PerMethodTrapLimit=0 -XX:
 const (
 	// uncommitDelay outlasts the 100 ms for which G1 keeps the regions that it has given up.
 	uncommitDelay = 200 * time.Millisecond
+	// tidyPeriod is just over the 5 s after which HotSpot frees its compilers' scratch memory, and lets their idle threads go.
+	tidyPeriod = 5200 * time.Millisecond
 	// maxJVMAnswer is in bytes.
 	maxJVMAnswer = 4096
 )
@@ -44,8 +46,9 @@ func adviseOnHeap(lastWords string, fn manifest.Function) string {
 // half. A full collection shrinks the heap to what is live. A second, with the JVM's own
 // settings again, grows it as any does, by pages that nobody has touched.
 //
+// It then lets the JVM tidy up after its compilers, which each clone would else do before its first request.
 // A JVM that takes no commands is left as it is.
-func (w *warmup) dropGarbage(ctx context.Context, parent *instance) error {
+func (w *warmup) dropGarbage(ctx context.Context, parent *instance, compiledAt time.Time) error {
 	tmp, err := os.OpenRoot(parent.cell.Path("/tmp"))
 	if err != nil {
 		return err
@@ -65,6 +68,7 @@ func (w *warmup) dropGarbage(ctx context.Context, parent *instance) error {
 		if err := errors.Join(err, vm.do("setflag", "MaxHeapFreeRatio", most), vm.do("setflag", "MinHeapFreeRatio", least), vm.do("jcmd", "GC.run")); err != nil {
 			return fmt.Errorf("collecting the JVM's garbage: %w; -XX:+DisableAttachMechanism leaves that out", err)
 		}
+		poll.Sleep(ctx, time.Until(compiledAt.Add(tidyPeriod)))
 	}
 	return nil
 }

@@ -58,6 +58,7 @@ public final class Agent implements ClassFileTransformer {
             throw new IllegalStateException(name + " is not patched: " + outcomes.getOrDefault(name, null));
         }
         open(jvm, loaded, loaded.getPackage().getName(), Agent.class);
+        Generators.study(loaded);
     }
 
     /** Opens a package of the target's module to that of the reader alone. It is by reflection, since Java 8 has no modules. */

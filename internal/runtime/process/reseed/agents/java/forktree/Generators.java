@@ -41,6 +41,12 @@ public final class Generators {
 
     private static native ByteBuffer wipedPage();
 
+    /** Looks up what a renewal needs, which loads classes. Each clone would otherwise do that during its first request. */
+    static void study(Class<?> generator) {
+        FIELDS.get(generator);
+        generator.getDeclaredMethods();
+    }
+
     public static void session(Object session, long marked) {
         boolean inParent = generation() == PARENT;
         if (inParent == (marked == 0)) {
