@@ -154,11 +154,12 @@ void *mmap64(void *hint, size_t size, int protection, int flags, int fd, off_t o
 }
 
 // V8 collects its whole heap when it finds that it has been idle, as every new clone
-// has. The flag against that cannot be given in NODE_OPTIONS.
-__attribute__((constructor)) static void keep_v8_from_collecting_when_idle(void)
+// has. It also shrinks its young generation to 1 MB, and then stops to collect that
+// every few dozen requests. The flags against these cannot be given in NODE_OPTIONS.
+__attribute__((constructor)) static void keep_v8_from_tidying_when_idle(void)
 {
 	if (node_start && v8_set_flags)
-		v8_set_flags("--no-memory-reducer");
+		v8_set_flags("--no-memory-reducer --min-semi-space-size=4");
 }
 
 // The environment. It is set here, in the interpreter's own process, because
