@@ -55,7 +55,13 @@ func (s *Sizer) Standing(state State) bool {
 	if state.Ready == 0 || s.allOverdue(state) {
 		return true
 	}
-	return state.Idle == 0 && (s.Duration() > SlowRequest || state.Overdue > 0 && state.Oldest > s.HeldAfter())
+	return state.Idle == 0 && (s.Duration() > s.slowInLanes(state) || state.Overdue > 0 && state.Oldest > s.HeldAfter())
+}
+
+// slowInLanes is the duration from which an instance's lanes come free too seldom for a queue to move steadily.
+// They may have been taken all at once, so no number of them makes up for requests that outlast the deadline.
+func (s *Sizer) slowInLanes(state State) time.Duration {
+	return max(SlowRequest, min(SlowRequest*time.Duration(state.lanes()), s.Deadline))
 }
 
 // Stranded reports whether one more request would wait behind slow ones, with no start that could be in time for it.
