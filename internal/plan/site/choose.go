@@ -110,6 +110,8 @@ func (s *survey) required(n *surveyed, running int) string {
 		return "the node runs an older snapshot"
 	case n.Outdated && s.hasTurnToSucceed(n, running):
 		return "the node holds an older snapshot"
+	case mayWait && slices.Contains(s.near[s].lacking, n):
+		return "its callers or callees run there"
 	case mayWait && s.Now > s.forwardsSince+tuning.CopyPaysAfter && s.forwardsAll(n) && !s.disturbs(n):
 		return "the node has long been forwarding enough requests to keep an instance busy"
 	}

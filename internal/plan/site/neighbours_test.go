@@ -21,6 +21,7 @@ type tenant struct {
 	holders  plan.Sufficiency
 	open     float64 // requests on each holder
 	start    time.Duration
+	calls    []string
 }
 
 // planTenants returns each one's orders, by node.
@@ -36,7 +37,7 @@ func planTenants(tenants ...tenant) map[string][]plan.Order {
 	in.Fleet = plan.NewFleet(siteOf)
 	p := New(plan.Default{}, rand.New(rand.NewPCG(1, 2)), nil)
 	for _, f := range tenants {
-		in.Functions = append(in.Functions, &plan.Function{Name: f.name, Snapshot: "v1", Priority: f.priority, Quota: 96, WireBytes: 1e8})
+		in.Functions = append(in.Functions, &plan.Function{Name: f.name, Snapshot: "v1", Priority: f.priority, Quota: 96, WireBytes: 1e8, Calls: f.calls})
 		p.HearPlan(plan.SitePlan{Function: f.name, Holders: f.holders})
 		rate := f.busy / service.Seconds() / nodes
 		for i, n := range in.Nodes {

@@ -54,6 +54,9 @@ func (s *survey) moveRights() {
 		if n.expected() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
+			if rights, gathered := s.nearRights(n); gathered {
+				a.Needed = min(n.room, max(n.target, rights))
+			}
 		}
 		// Room that has been allotted comes before room that could be taken from others, since none is taken while any is free.
 		a.First = max(s.forSuccessor(n), min(n.allotment.Room, n.room)*btoi(n.expected() && n.allotment.Room > n.Live))

@@ -21,21 +21,22 @@ import (
 // A Planner remembers a site's plans between steps. Tell it of each report with
 // HearReport and of the lead's plans with HearPlan, and call Step at every period.
 type Planner struct {
-	policy    plan.Policy
-	random    *rand.Rand
-	states    map[string]*function
-	weights   map[string]standby.Weight
-	weighAt   time.Duration
-	standbyAt time.Duration // when standby copies may next be ordered
-	surgedAt  time.Duration // when any function's demand last surged
-	steppedAt time.Duration
-	stopping  bool // standby copies, at the last step
+	policy     plan.Policy
+	random     *rand.Rand
+	states     map[string]*function
+	weights    map[string]standby.Weight
+	gatherings map[string]gathering // by the chain's first function
+	weighAt    time.Duration
+	standbyAt  time.Duration // when standby copies may next be ordered
+	surgedAt   time.Duration // when any function's demand last surged
+	steppedAt  time.Duration
+	stopping   bool // standby copies, at the last step
 }
 
 // New takes the last orders that this node had from an earlier planner. It carries
 // on with those until it hears from the lead.
 func New(policy plan.Policy, random *rand.Rand, inherited []plan.Order) *Planner {
-	p := &Planner{policy: policy, random: random, states: map[string]*function{}, surgedAt: math.MinInt64 / 2}
+	p := &Planner{policy: policy, random: random, states: map[string]*function{}, gatherings: map[string]gathering{}, surgedAt: math.MinInt64 / 2}
 	for _, last := range inherited {
 		p.state(last.Function).plan = plan.SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites, Further: last.Routes.Further}
 	}
@@ -99,7 +100,8 @@ type step struct {
 	busyFunctions []*survey
 	shortOfRoom   []*survey // they want more than they can have without taking another's
 	crowds        []crowd   // for each node
-	roomReturns   bool      // a callee has some for its caller's last calls
+	near          map[*survey]nearness
+	roomReturns   bool // a callee has some for its caller's last calls
 }
 
 func (p *step) log(e event.Event) { p.events = append(p.events, e) }
@@ -121,7 +123,9 @@ func (p *Planner) Step(in Input) Output {
 	st.divideRoom(st.byPriority)
 	st.noteShortages(surveys)
 	st.weighCrowds(surveys)
+	st.gatherChains(surveys)
 	for _, s := range st.byPriority {
+		s.gatherInstances()
 		s.decide(out.Orders)
 	}
 	st.planStandby(surveys, out.Orders)
@@ -175,6 +179,7 @@ func (p *Planner) Forget(now time.Duration, function, why string) (events []even
 		})
 	}
 	delete(p.states, function)
+	delete(p.gatherings, function)
 	return events
 }
 
