@@ -112,8 +112,6 @@ func (s *survey) required(n *surveyed, running int) string {
 		return "the node holds an older snapshot"
 	case mayWait && slices.Contains(s.near[s].lacking, n):
 		return "its callers or callees run there"
-	case mayWait && !n.equipped() && !s.disturbs(n) && s.want > len(s.where((*surveyed).equipped)) && n.Entry.Forecast(demand.NearFuture)*tuning.Horizon.Seconds()*hopCPU > s.predict(n).Costs:
-		return "the hops of the node's requests would soon cost more than a copy"
 	case mayWait && s.Now > s.forwardsSince+tuning.CopyPaysAfter && s.forwardsAll(n) && !s.disturbs(n):
 		return "the node has long been forwarding enough requests to keep an instance busy"
 	}

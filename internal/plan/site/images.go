@@ -17,7 +17,7 @@ func (s *survey) counted(n *surveyed) int {
 	if s.starved() {
 		return s.withinCores(n, min(n.Rights, n.room))
 	}
-	return s.withinCores(n, s.withinCalls(n))
+	return s.withinCores(n, n.room)
 }
 
 // starved says that the nodes with the image have been waiting for rights, and

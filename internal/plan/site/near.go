@@ -28,8 +28,6 @@ const (
 	nearAhead = time.Second
 	// hopCost is what a call's hop takes on rented machines, in seconds: 1 ms of cores, and 3 to 4 ms of each of two callers' instances.
 	hopCost = 8e-3
-	// hopCPU is the part of that on cores.
-	hopCPU = 1e-3
 )
 
 // A gathering is what a planner remembers of a chain.
@@ -202,14 +200,4 @@ func (s *survey) nearRights(n *surveyed) (rights int, gathered bool) {
 		return 0, len(nodes) > 0
 	}
 	return (max(2*s.want, s.prepare) + len(nodes) - 1) / len(nodes), true
-}
-
-// withinCalls lowers a caller's room, where copies are planned, to what the node can make the calls for. Room alone would put
-// all of its instances on one or two nodes of a busy site, and every call would wait for those nodes' cores, going and coming.
-func (s *survey) withinCalls(n *surveyed) int {
-	if len(s.fn.Calls) == 0 || n.Heat.Cores == 0 || s.isAskedFor() || !s.hasBusyNeighbours() {
-		return n.room
-	}
-	each := float64(1+len(s.fn.Calls)) * hopCPU / 2 / cmp.Or(s.calmService, s.service).Seconds()
-	return min(n.room, int(math.Ceil(n.Heat.Cores/16/each)))
 }
