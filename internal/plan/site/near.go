@@ -156,13 +156,15 @@ func (p *step) widthFor(chain []*survey, ranked []int) int {
 func (s *survey) nearest(ranked []int, width int, busy bool) nearness {
 	near := nearness{busy: busy}
 	hops := s.entry.Forecast(demand.NearFuture) * tuning.Horizon.Seconds() / float64(width)
+	// A chain that has just woken needs the cores for its starts.
+	mayCopy := busy && s.Now > s.quietAt+tuning.OnsetSettles
 	for place, i := range ranked {
 		switch n := s.member(s.Nodes[i].Name); {
 		case len(near.nodes) == width:
 			return near
 		case n.fast():
 			near.nodes = append(near.nodes, n)
-		case place < width && busy && !n.equipped() && hops*hopCost > s.predict(n).Costs:
+		case place < width && mayCopy && !n.equipped() && n.Heat.IdleCPU > tuning.ContestedCores && hops*hopCost > s.predict(n).Costs:
 			near.lacking = append(near.lacking, n)
 		}
 	}
@@ -193,11 +195,28 @@ func (s *survey) gatherInstances() {
 	}
 }
 
-// nearRights is what a node needs of a gathered function's rights. They take long to move, so they go ahead of the demand.
-func (s *survey) nearRights(n *surveyed) (rights int, gathered bool) {
-	nodes := s.near[s].nodes
-	if !slices.Contains(nodes, n) {
-		return 0, len(nodes) > 0
+func (s *survey) isGathered() bool { return len(s.near[s].nodes) > 0 }
+
+func (s *survey) isFar(n *surveyed) bool { return s.isGathered() && !slices.Contains(s.near[s].nodes, n) }
+
+// nearRights is what each near node needs of the function's rights. They take long to move, so they go ahead of the demand.
+func (s *survey) nearRights() int {
+	nodes := len(s.near[s].nodes)
+	return (max(2*s.want, s.prepare) + nodes - 1) / nodes
+}
+
+// stray returns a node that should give up an instance of a gathered function, so that a near one can have its right. Rights
+// in use never move otherwise. The function does without that instance meanwhile, so it must have another, and start quickly.
+func (s *survey) stray() *surveyed {
+	near := s.near[s]
+	fits := slices.ContainsFunc(near.nodes, func(n *surveyed) bool { return n.Rights < min(n.vacant, n.mostInstances()+1, s.nearRights()) })
+	if !near.busy || !fits || s.startTime >= pool.SlowStart || s.total((*surveyed).lasting) < 2 ||
+		slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Rights > n.Live || n.Leaving > 0 }) {
+		return nil
 	}
-	return (max(2*s.want, s.prepare) + len(nodes) - 1) / len(nodes), true
+	far := s.where(func(n *surveyed) bool { return n.Ready > 0 && s.isFar(n) })
+	if len(far) == 0 {
+		return nil
+	}
+	return far[0]
 }

@@ -71,3 +71,15 @@ func TestACalleeIsCopiedToItsCallersOnlyIfTheCallsRepayThat(t *testing.T) {
 		}
 	}
 }
+
+func TestARightInUseIsRecalledToItsChainsNodes(t *testing.T) {
+	for start, want := range map[time.Duration]int{10 * time.Millisecond: 1, time.Second: 0} {
+		orders := planTenants(
+			tenant{name: "checkout", busy: 3.5, running: []int{2, 1, 1}, start: start, calls: []string{"rates"}, tight: true},
+			tenant{name: "rates", busy: 1, running: []int{1, 1}, tight: true},
+		)["checkout"]
+		if far := orders[2]; far.Give["0"]+far.Give["1"] != want || far.Recall != (want > 0) {
+			t.Errorf("with starts of %v, the far node is to give %v, recall %v", start, far.Give, far.Recall)
+		}
+	}
+}

@@ -22,6 +22,7 @@ type tenant struct {
 	open     float64 // requests on each holder
 	start    time.Duration
 	calls    []string
+	tight    bool // it has no rights but its instances'
 }
 
 // planTenants returns each one's orders, by node.
@@ -45,6 +46,9 @@ func planTenants(tenants ...tenant) map[string][]plan.Order {
 			if i < len(f.running) {
 				local.Copy, local.Serving, local.Service, local.Limit = plan.Whole, true, service, room
 				local.Ready, local.Live, local.Open, local.StartTime = f.running[i], f.running[i], f.open, f.start
+			}
+			if f.tight {
+				local.Rights, local.Limit = local.Live, local.Live
 			}
 			n.Heat.FreeRoom -= local.Live
 			n.Report.Functions = append(n.Report.Functions, plan.NodeReport{Local: local, Entry: demand.Trend{Once: rate, Twice: rate}})

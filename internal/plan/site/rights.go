@@ -42,6 +42,7 @@ func (s *survey) moveRights() {
 	rights := s.total(func(n *surveyed) int { return n.Rights })
 	mayRecall := s.policy.Automatic() && s.pins == nil && rights > s.plan.Outlook.Floor
 	short := mayRecall && s.want > rights
+	stray := s.stray()
 	destroying := slices.ContainsFunc(s.leaving, func(m quota.Move) bool { return m.To == quota.Nobody })
 	usable := func(n *surveyed) int { return n.Rights - n.Leaving }
 	accounts := make([]quota.Account, len(s.members))
@@ -54,8 +55,8 @@ func (s *survey) moveRights() {
 		if n.expected() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
-			if rights, gathered := s.nearRights(n); gathered {
-				a.Needed = min(n.room, max(n.target, rights))
+			if s.isGathered() {
+				a.Needed = min(n.room, max(n.target, s.nearRights()*btoi(!s.isFar(n))))
 			}
 		}
 		// Room that has been allotted comes before room that could be taken from others, since none is taken while any is free.
@@ -63,7 +64,9 @@ func (s *survey) moveRights() {
 		a.Needed = max(a.Needed, a.First)
 		n.recall = s.recalled && mayRecall
 		switch {
-		case short && s.brisk(n):
+		case mayRecall && n == stray:
+			a.Used, a.Needed, a.First, n.recall = n.Live-1, 0, 0, true
+		case short && s.brisk(n) && !s.isFar(n):
 			a.First = max(a.Needed, a.Useful)
 		case short && s.sluggish(n):
 			// Its last right stays, unless a brisk node or another site wants it.
