@@ -197,7 +197,9 @@ func (s *survey) gatherInstances() {
 
 func (s *survey) isGathered() bool { return len(s.near[s].nodes) > 0 }
 
-func (s *survey) isFar(n *surveyed) bool { return s.isGathered() && !slices.Contains(s.near[s].nodes, n) }
+func (s *survey) isFar(n *surveyed) bool {
+	return s.isGathered() && !slices.Contains(s.near[s].nodes, n)
+}
 
 // nearRights is what each near node needs of the function's rights. They take long to move, so they go ahead of the demand.
 func (s *survey) nearRights() int {
