@@ -43,7 +43,7 @@ func (x *Exchange) endAnswer(r abi.Response, trailer []abi.Field) {
 	case len(trailer) > 0 && x.inHTTP1() && x.request.Header.IsHTTP11():
 		x.addField("Transfer-Encoding", "chunked")
 		r.Body = appendLastChunk(appendChunk(nil, r.Body), trailer)
-	case known:
+	case known && !x.hidesLength(r.Status):
 		x.addField("Content-Length", strconv.FormatInt(length, 10))
 	}
 	x.endHead(r.Status)
@@ -52,6 +52,12 @@ func (x *Exchange) endAnswer(r abi.Response, trailer []abi.Field) {
 	} else {
 		x.answered = x.write(r.Body) == nil
 	}
+}
+
+// hidesLength is for a success in HTTP/2 while its request goes on. With all of a stated length curl 7 reads no more,
+// and so would hear neither of a window for the rest of the request nor of its reset.
+func (x *Exchange) hidesLength(status int) bool {
+	return x.h2 != nil && x.bodyUnread && !x.upload.isWhole() && !x.head && status < http.StatusMultipleChoices
 }
 
 // write sends the head and a body, of which it copies only what goes with the head.
@@ -198,6 +204,7 @@ func (x *Exchange) answerInPieces(r abi.Response, body exchange.Body, out *piece
 		x.last = true
 		x.resetOnClose(true)
 		defer func() { x.resetOnClose(!x.answered) }()
+	case x.hidesLength(r.Status):
 	case out.left != exchange.UnknownLength:
 		x.addField("Content-Length", strconv.FormatInt(out.left, 10))
 	case x.inHTTP1():
