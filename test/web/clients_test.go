@@ -104,6 +104,9 @@ func useCurl(t *testing.T, d door) {
 		curl(largeText, "/post", "--data-binary", "@-", "-H", "Content-Type: text/plain")
 		curl("teapot!418", "/status/418", "--data-binary", "@-", "-w", "%{http_code}")
 		curl(`"id":2`, "/sse?count=3&duration=50ms", "-N")
+		if version == "2" {
+			curl("ok 30000000", "/early", "--data-binary", "@"+writeFile(t, make([]byte, 30e6)), "-m", "120", "-w", " %{size_upload}")
+		}
 	}
 }
 

@@ -86,9 +86,9 @@ func grpcArgs(b *testing.B, request proto.Message) []string {
 	return []string{"-d", writeFile(b, framed), "-H", "content-type: application/grpc", "-H", "te: trailers"}
 }
 
-func writeFile(b *testing.B, contents []byte) (path string) {
-	path = filepath.Join(b.TempDir(), "file")
-	must(b, os.WriteFile(path, contents, 0o600))
+func writeFile(t testing.TB, contents []byte) (path string) {
+	path = filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(path, contents, 0o600))
 	return path
 }
 

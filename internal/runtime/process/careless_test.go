@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -219,6 +220,16 @@ func TestReceiptDoesNotMakeUpForAShortBody(t *testing.T) {
 		"jetty":  check(inJava(t, strings.Replace(portInJetty, servlet[1:], short[1:], 1), "javax.servlet.http", jettyJars...)),
 		"tomcat": check(inJava(t, strings.Replace(portInTomcat, servlet, short, 1), "jakarta.servlet.http", tomcatJars...)),
 	})
+}
+
+func TestShortBodyInNodeFailsWithoutWaitingForTheTimeout(t *testing.T) {
+	t.Parallel()
+	fn, artifact := inNode(t, `require('http').createServer({keepAliveTimeout: 0}, (request, response) =>
+  response.setHeader('Content-Length', request.url === '/short' ? 5 : 2).end('ok')).listen(8080);`)
+	s := packaged(t, fn, artifact)
+	if raw, err := s.replica(s.whole()).Invoke(t.Context(), nil, request("GET", "/short", "")); !errors.Is(err, runtime.ErrBadResponse) {
+		t.Errorf("got %q, %v", raw, err)
+	}
 }
 
 func TestFastifySendsReceipts(t *testing.T) {

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +19,7 @@ const (
 type aheadBody struct {
 	exchange.Body
 	nodeBytes *atomic.Int64
+	lent      []byte // the reader's, until its next call
 
 	mu      sync.Mutex // guards the rest
 	changed sync.Cond
@@ -35,7 +35,7 @@ func readAhead(body exchange.Body, nodeBytes *atomic.Int64) exchange.Body {
 	return b
 }
 
-func costOf(piece []byte) int64 { return int64(len(piece) + pieceOverhead) }
+func costOf(piece []byte) int64 { return int64(cap(piece) + pieceOverhead) }
 
 func (b *aheadBody) fill() {
 	for total := int64(0); total < aheadBytes && b.nodeBytes.Load() < nodeAheadBytes; {
@@ -43,7 +43,7 @@ func (b *aheadBody) fill() {
 		if !b.add(piece, err) {
 			break
 		}
-		total += costOf(piece)
+		total += int64(len(piece) + pieceOverhead)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -61,15 +61,18 @@ func (b *aheadBody) add(piece []byte, err error) bool {
 	if b.err != nil {
 		return false
 	}
-	b.pieces = append(b.pieces, bytes.Clone(piece))
+	piece = append(exchange.Grow([]byte{}, len(piece)), piece...)
+	b.pieces = append(b.pieces, piece)
 	b.nodeBytes.Add(costOf(piece))
 	b.changed.Signal()
 	return true
 }
 
 func (b *aheadBody) Next() ([]byte, error) {
-	if piece, err := b.take(); piece != nil || err != nil {
-		return piece, err
+	exchange.Recycle(b.lent)
+	var err error
+	if b.lent, err = b.take(); b.lent != nil || err != nil {
+		return b.lent, err
 	}
 	return b.Body.Next()
 }

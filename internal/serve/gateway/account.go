@@ -38,6 +38,7 @@ type account struct {
 	ready   func(event int16) bool // whether the socket can be read or written now
 
 	hadOwnAnswer bool // only the connection's goroutine uses it
+	hurried      bool // a read times out rather than wait; only the goroutine that reads uses it
 
 	mu           sync.Mutex
 	held         int64
@@ -87,11 +88,24 @@ func (a *account) Await() error {
 
 func (a *account) Read(p []byte) (int, error) {
 	a.begin(unix.POLLIN)
-	n, err := a.stream.Read(p)
+	n, err := a.read(p)
 	if err != nil && a.extendIfSeenLate(err) {
 		n, err = a.stream.Read(p)
 	}
 	a.end(unix.POLLIN, n, err)
+	return n, err
+}
+
+func (a *account) read(p []byte) (n int, err error) {
+	if !a.hurried {
+		return a.stream.Read(p)
+	}
+	if s, can := a.stream.(interface{ ReadNow([]byte) (int, error) }); can {
+		n, err = s.ReadNow(p)
+	}
+	if n == 0 && err == nil {
+		err = os.ErrDeadlineExceeded // after which TLS can go on
+	}
 	return n, err
 }
 

@@ -148,6 +148,14 @@ func (s *h2Stream) Read(p []byte) (int, error) {
 	return 0, io.EOF
 }
 
+// ReadNow is Read, but returns nothing rather than wait.
+func (s *h2Stream) ReadNow(p []byte) (int, error) {
+	if toRead, _ := s.waits(); toRead {
+		return 0, nil
+	}
+	return s.Read(p)
+}
+
 func (s *h2Stream) isReadable() bool { return s.body.size > 0 || s.received }
 
 // dropBody keeps no more of the request, and asks for no more. It reports whether that has ended. If not, a read waits until it does.

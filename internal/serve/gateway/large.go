@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/exchange"
 )
 
 // An answer of over smallRequest bytes is large. It stays in memory for as long as its
@@ -72,7 +74,7 @@ func (f *Function) expectsRoom(x *Exchange, uri string) bool {
 	return !g.largePaths.has(g.now(), f.pathOf(uri)) || !b.answersOver(refuseAnswersAt) && !x.account.ofHog()
 }
 
-// holdAnswer reports whether there is room for an answer. If so, call releaseAnswer once it is sent.
+// holdAnswer reports whether there is room for an answer. If so, call releaseAnswer once it is sent, and use it no more.
 func (f *Function) holdAnswer(x *Exchange, uri string, answer []byte) bool {
 	if len(answer) <= smallRequest {
 		return true
@@ -90,6 +92,9 @@ func (f *Function) holdAnswer(x *Exchange, uri string, answer []byte) bool {
 func (b *Budget) releaseAnswer(answer []byte) {
 	if len(answer) > smallRequest {
 		b.answers.Add(-int64(cap(answer)))
+	}
+	if !b.tight() { // the budget does not count what waits to be used again
+		exchange.Recycle(answer)
 	}
 }
 

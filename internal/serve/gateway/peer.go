@@ -55,6 +55,8 @@ func (g *Gateway) ExchangePeer(ctx context.Context, from string, payload []byte,
 	reply.wait = f.pool.QuoteFor(ctx)
 	if reply.answer.Body != nil {
 		rest = peerStream{call.stream.down.watch(reply.answer.Body), g.streams, call.stream}
+	} else {
+		defer exchange.Recycle(reply.answer.Response)
 	}
 	return reply.encode(), rest
 }

@@ -183,6 +183,17 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 
 // After a stall, all the requests that have piled up arrive at once. Each copy of
 // their bodies is then in memory together, whether they are served or refused.
+func TestAPostToNoFunctionKeepsItsConnectionOnlyIfItsBodyHasArrived(t *testing.T) {
+	g := New("node", nil, func(string) {}, Options{})
+	head := fmt.Sprintf("%sContent-Length: %d\r\n\r\n", post, len(get))
+	c := call(t, serve(t, g.Handle), head+get+"GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n"+head)
+	c.expect(t, "POST", 404, "not_found")
+	c.expect(t, "GET", 200, "ok")
+	if !c.expect(t, "POST", 404, "not_found").Close {
+		t.Error("a body that is still to come could be taken for a request")
+	}
+}
+
 func TestFunctionsOwnDateIsKept(t *testing.T) {
 	const own = "Sun, 06 Nov 1994 08:49:37 GMT"
 	s := serve(t, func(x *Exchange) {

@@ -245,6 +245,31 @@ func TestLargeBodiesAndTrailersPassBothWays(t *testing.T) {
 	})
 }
 
+func TestAnUploadThatHasArrivedIsPassedOnInLargePieces(t *testing.T) {
+	const size = 32 << 10 // which fits in the sockets' buffers
+	text := strings.Repeat("0123456789abcdef", size/16)
+	for name, request := range map[string]string{
+		"stated":  fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", post, size+1, text),
+		"chunked": fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", post, size, text),
+	} {
+		sent := make(chan struct{})
+		c := call(t, serve(t, func(x *Exchange) {
+			<-sent
+			body, got, pieces := x.newUpload(sender{}, 1<<20), "", 0
+			for ; len(got) < size; pieces++ { // the rest never comes, so a piece that waited for more would fail
+				piece, err := body.Next()
+				if got += string(piece); err != nil {
+					break
+				}
+			}
+			x.answer(abi.Response{Status: http.StatusOK, Body: fmt.Append(nil, got == text, pieces <= 3)})
+		}), request)
+		close(sent)
+		t.Log(name)
+		c.expect(t, "POST", http.StatusOK, "true true")
+	}
+}
+
 func TestEachPieceArrivesBeforeTheNextIsSent(t *testing.T) {
 	everyWay(t, func(t *testing.T, v visitor) {
 		body, say := io.Pipe()

@@ -121,6 +121,9 @@ func (u *upload) receive() ([]byte, error) {
 		room = room[:min(int64(len(room)), u.left)]
 	}
 	n, err := u.in.Read(room)
+	if err == nil && n > newBuffer/2 && !u.x.moreArrived() {
+		n, err = u.topUp(room, n)
+	}
 	u.allowed -= int64(n)
 	if stated {
 		u.left -= int64(n)
@@ -137,6 +140,25 @@ func (u *upload) receive() ([]byte, error) {
 		return nil, io.ErrUnexpectedEOF
 	}
 	return room[:n], u.atEnd(err)
+}
+
+// topUp adds to a piece whatever more has arrived, and never waits. The exchange's own buffer would make every piece small.
+func (u *upload) topUp(room []byte, n int) (_ int, err error) {
+	if chunks, ok := u.in.(*chunkReader); ok {
+		room = room[:n+int(min(int64(len(room)-n), chunks.left))]
+		defer func(before int) { chunks.left -= int64(n - before) }(n)
+	}
+	u.x.account.hurried = true
+	defer func() { u.x.account.hurried = false }()
+	for n < len(room) && err == nil {
+		var more int
+		more, err = u.x.conn.Read(room[n:])
+		n += more
+	}
+	if err == io.EOF || errors.Is(err, os.ErrDeadlineExceeded) { // the next read finds either again
+		err = nil
+	}
+	return n, err
 }
 
 // atEnd reads the trailer if err is the body's clean end.

@@ -29,6 +29,7 @@ func main() {
 	routes.HandleFunc("/half", half)
 	routes.HandleFunc("/zeros", zeros)
 	routes.HandleFunc("/sink", func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
+	routes.HandleFunc("/early", early)
 	routes.HandleFunc("/events", events)
 	server := &http.Server{Addr: os.Args[1], Handler: routes, Protocols: new(http.Protocols)}
 	server.Protocols.SetHTTP1(true)
@@ -50,6 +51,15 @@ func quiet(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, "data: hello\n\n")
 	w.(http.Flusher).Flush()
 	<-r.Context().Done()
+}
+
+// early answers, and only then reads the request.
+func early(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 always is
+	w.Header().Set("Content-Length", "2")
+	fmt.Fprint(w, "ok")
+	w.(http.Flusher).Flush()
+	_, _ = io.Copy(io.Discard, r.Body)
 }
 
 // events sends n, each in a write of its own.
