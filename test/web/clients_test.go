@@ -3,7 +3,11 @@ package web
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"os/exec"
 	"strings"
@@ -106,6 +110,26 @@ func useCurl(t *testing.T, d door) {
 		curl(`"id":2`, "/sse?count=3&duration=50ms", "-N")
 		if version == "2" {
 			curl("ok 30000000", "/early", "--data-binary", "@"+writeFile(t, make([]byte, 30e6)), "-m", "120", "-w", " %{size_upload}")
+		}
+	}
+}
+
+// expectHints wants a server's 103 in HTTP/2 alone.
+func expectHints(t *testing.T, d door) {
+	for _, host := range []string{inHTTP1, inH2C} {
+		for h2, want := range map[bool]string{false: "seats", true: "103 map[Link:[</seats.css>; rel=preload; as=style]] seats"} {
+			var got strings.Builder
+			ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(status int, header textproto.MIMEHeader) error {
+				fmt.Fprintf(&got, "%d %v ", status, header)
+				return nil
+			}})
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, d.url(host)+"/hints", nil)
+			response, err := d.client(t, h2).Do(request)
+			must(t, err)
+			_, err = io.Copy(&got, response.Body)
+			if response.Body.Close(); err != nil || got.String() != want {
+				t.Errorf("%s, in HTTP/2 %t: got %q, %v", host, h2, &got, err)
+			}
 		}
 	}
 }

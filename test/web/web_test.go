@@ -203,6 +203,7 @@ func TestRealClientsByEveryDoor(t *testing.T) {
 	for _, d := range s.doors() {
 		t.Run(d.name, func(t *testing.T) {
 			t.Run("httpbin", func(t *testing.T) { compareWithDirect(t, s.direct, d) })
+			t.Run("hints", func(t *testing.T) { expectHints(t, d) })
 			t.Run("grpc-go", func(t *testing.T) { callGRPC(t, d) })
 			t.Run("curl", func(t *testing.T) { useCurl(t, d) })
 			t.Run("h2load", func(t *testing.T) { useH2load(t, d) })

@@ -72,7 +72,8 @@ type call struct {
 	held      time.Duration // by the peer, before it replied
 	heldKnown bool
 
-	upload *sender // nil unless the call has a body
+	upload *sender      // nil unless the call has a body
+	hear   func([]byte) // nil unless it wants interim messages
 
 	ended sync.WaitGroup
 	reply []byte
@@ -164,7 +165,11 @@ func (c *conn) read() {
 		case kindMoved:
 			c.renewLimit(f.id)
 		case kindAlive:
-			c.hearHeld(f)
+			if len(f.payload) >= leastInterim {
+				c.hearInterim(f)
+			} else {
+				c.hearHeld(f)
+			}
 		case kindPing:
 			c.clock.lagOf(time.Duration(f.id), f.arrived) // the first comes before any call can have filled the link
 			c.sendLater(kindPong, f.id, encodeDuration(c.age()))
@@ -219,7 +224,7 @@ func (c *conn) accept(call frame) {
 	}
 	c.mu.Unlock()
 	c.mesh.wakeWatchdog()
-	c.mesh.crew.Go(func() { c.serve(ctx, call, body) })
+	c.mesh.crew.Go(func() { c.serve(&served{ctx, c, call.id}, call, body) })
 }
 
 func (c *conn) serve(ctx context.Context, call frame, body Body) {
@@ -309,6 +314,7 @@ func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts
 	if body != nil {
 		call.kind, client = kindCallWithBody, c.clientOf(bytes.Join(parts, nil))
 	}
+	call.hear, _ = ctx.Value(hearerKey{}).(func([]byte))
 	call.ended.Add(1)
 	c.mu.Lock()
 	call.id = c.nextCallID()

@@ -25,7 +25,7 @@ const (
 	kindPing
 	kindPong
 	kindBusy  // answers a call that was not served, and will not be
-	kindAlive // says that pieces are arriving, or how long a call was held (see lag.go)
+	kindAlive // says that pieces are arriving, or how long a call was held; see lag.go and interim.go
 
 	// A long frame is sent in pieces, so that others can pass in between. One is
 	// under way at a time.

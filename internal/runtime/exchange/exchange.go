@@ -43,6 +43,9 @@ type Request struct {
 
 	// Moved, unless nil, hears that the function has read more of Body. Buffers may hide that from its sender for long.
 	Moved func()
+
+	// Hints, unless nil, takes the fields of a 103 Early Hints. It never waits, and is not called once there is an Answer or an error.
+	Hints func([]abi.Field)
 }
 
 // An Answer is what a function answers. abi.ParseHead reads its head.

@@ -40,6 +40,7 @@ type h2cTransfer struct {
 	head  []hpack.HeaderField
 	dog   *runtime.Watchdog
 	rest  *replay // nil if the request is whole
+	hints func([]abi.Field)
 
 	stream atomic.Pointer[h2c.Stream]
 	sent   chan struct{} // closed once nothing more is written to that
@@ -84,7 +85,7 @@ func (c client) newH2CTransfer(asked abi.Request, request exchange.Request, t te
 		timeout = time.Until(t.deadline)
 	}
 	asked.Body = bytes.Clone(asked.Body)
-	x := &h2cTransfer{client: c, terms: t, asked: asked, head: h2cHead(asked, request)}
+	x := &h2cTransfer{client: c, terms: t, asked: asked, head: h2cHead(asked, request), hints: request.Hints}
 	x.dog = runtime.NewWatchdog(timeout, c.idle, func() {
 		if s := x.stream.Load(); s != nil {
 			s.Interrupt()
@@ -141,7 +142,7 @@ func (x *h2cTransfer) offer(pool *h2c.Pool) (*http.Response, error) {
 			s.Interrupt()
 		}
 		x.sent = inBackground(func() { x.write(s) })
-		head, err := s.ReadHead()
+		head, err := s.ReadHead(x.hint)
 		if err != h2c.ErrRefused {
 			return head, err
 		}
@@ -151,6 +152,12 @@ func (x *h2cTransfer) offer(pool *h2c.Pool) (*http.Response, error) {
 			return nil, err
 		}
 		x.stream.Swap(nil).Close()
+	}
+}
+
+func (x *h2cTransfer) hint(header http.Header) {
+	if x.hints != nil {
+		x.hints(passedOn(fieldsOf(header), noneNeeded))
 	}
 }
 

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"net/http"
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -35,6 +37,23 @@ func (r *h2Request) setTrailer(trailer []abi.Field) {
 			r.trailer = h2frames.NewBlock()
 		}
 		addTo(r.trailer, field.Name, field.Value)
+	}
+}
+
+// sendHints drops them rather than wait for the client, whose request holds a lane.
+func (r *h2Request) sendHints(fields []abi.Field) {
+	block, size := h2frames.NewBlock(), 0
+	block.Add(":status", statusTexts[http.StatusEarlyHints])
+	for _, field := range fields {
+		if size += len(field.Name) + len(field.Value); mayTrail(field) && size <= h2frames.FrameBytes {
+			addTo(block, field.Name, field.Value)
+		}
+	}
+	w := r.wire
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r.failure == nil && w.hasRoom() {
+		w.add(func(f *http2.Framer) error { return w.blocks.Write(f, r.id, block, false) })
 	}
 }
 

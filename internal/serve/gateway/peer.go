@@ -67,6 +67,7 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 		return dispatch.Answer{}, overloaded
 	}
 	request := exchange.Request{Head: call.request, Length: call.length, Upgrade: call.upgrade}
+	request.Hints = func(fields []abi.Field) { mesh.SendInterim(ctx, mesh.EncodeTrailer(fields)) }
 	if g.streams.crowded() && call.expectsStream() && !g.streams.invites(clientOf(call.request)) {
 		return dispatch.Answer{}, overShare
 	}

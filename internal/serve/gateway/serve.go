@@ -166,6 +166,13 @@ func (f *Function) forward(
 	if to.Remote {
 		call.origin = route.OtherSite
 	}
+	if hints := request.Hints; hints != nil {
+		ctx = mesh.WithInterims(ctx, func(payload []byte) {
+			if fields, err := mesh.ParseTrailer(payload); err == nil {
+				hints(fields)
+			}
+		})
+	}
 	f.spilled.Add(1)
 	timeout := time.Until(due) + spec.Timeout + route.ReplyMargin
 	payload, rest, err := f.gateway.peers.Exchange(ctx, to.Node, timeout, request.Body, call.appendHeader(nil), request.Head)

@@ -128,6 +128,9 @@ func (x *Exchange) gather(spec *manifest.Function) *problem {
 // outgoing is the request as the function is to get it.
 func (x *Exchange) outgoing() exchange.Request {
 	request := exchange.Request{Head: x.encoded}
+	if x.h2 != nil { // many clients in HTTP/1.1 would take a 103 for the answer, and no browser acts on it there
+		request.Hints = x.h2.sendHints
+	}
 	if x.upload != nil {
 		request.Body, request.Length = x.stream.up.watch(x.upload), x.length
 		if x.upload.switched {

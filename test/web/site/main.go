@@ -29,6 +29,7 @@ func main() {
 	routes.HandleFunc("/half", half)
 	routes.HandleFunc("/zeros", zeros)
 	routes.HandleFunc("/sink", func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
+	routes.HandleFunc("/hints", hints)
 	routes.HandleFunc("/early", early)
 	routes.HandleFunc("/events", events)
 	server := &http.Server{Addr: os.Args[1], Handler: routes, Protocols: new(http.Protocols)}
@@ -51,6 +52,13 @@ func quiet(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, "data: hello\n\n")
 	w.(http.Flusher).Flush()
 	<-r.Context().Done()
+}
+
+func hints(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Link", "</seats.css>; rel=preload; as=style")
+	w.Header().Set("Forktree-Instance", "forged")
+	w.WriteHeader(http.StatusEarlyHints)
+	fmt.Fprint(w, "seats")
 }
 
 // early answers, and only then reads the request.

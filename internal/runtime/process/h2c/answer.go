@@ -19,11 +19,14 @@ var (
 	errWrongLength = errors.New("the answer is not as long as it has stated")
 )
 
+const mostHints = 4
+
 // An answer is the half of a stream that the server sends.
 type answer struct {
 	head     *http.Response
-	bodiless bool  // whatever length it states
-	left     int64 // of the stated length; negative if there is none
+	hints    []http.Header // that ReadHead has yet to pass on
+	bodiless bool          // whatever length it states
+	left     int64         // of the stated length; negative if there is none
 	unread   bytes.Buffer
 	owed     int // bytes that have been read, and for which the server has had no new window
 	trailer  http.Header
@@ -67,6 +70,8 @@ func (a *answer) takeFields(f *http2.MetaHeadersFrame) error {
 		return errMalformed
 	case status >= http.StatusOK:
 		a.takeHead(status, header)
+	case status == http.StatusEarlyHints && len(a.hints) < mostHints:
+		a.hints = append(a.hints, header)
 	}
 	return a.endIf(f.StreamEnded())
 }
@@ -110,15 +115,20 @@ func (a *answer) endIf(ended bool) error {
 }
 
 // ReadHead waits for the answer's head. That has no Body, and its Trailer has only the names that it announces.
-func (s *Stream) ReadHead() (*http.Response, error) {
+// hint is given the header of each 103 that comes first, and must not wait.
+func (s *Stream) ReadHead(hint func(http.Header)) (*http.Response, error) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	for ; s.head == nil; s.conn.changed.Wait() {
-		if s.failure != nil {
+	for ; ; s.conn.changed.Wait() {
+		for _, header := range s.hints {
+			hint(header)
+		}
+		if s.hints = nil; s.head != nil {
+			return s.head, nil
+		} else if s.failure != nil {
 			return nil, s.failure
 		}
 	}
-	return s.head, nil
 }
 
 // Read reads the answer's body, and may return nothing at all. Only io.EOF says that it is whole.

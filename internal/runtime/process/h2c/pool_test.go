@@ -46,7 +46,7 @@ func askBehind(t *testing.T, trailer []hpack.HeaderField) error {
 	s.WriteHead([]hpack.HeaderField{{Name: ":method", Value: "POST"}}, false)
 	s.WriteEnd(trailer)
 	server.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte("\x88"), EndHeaders: true, EndStream: true})
-	if _, err := s.ReadHead(); err != nil {
+	if _, err := s.ReadHead(nil); err != nil {
 		t.Fatal(err)
 	}
 	s.Close()
@@ -55,6 +55,6 @@ func askBehind(t *testing.T, trailer []hpack.HeaderField) error {
 	next.WriteHead([]hpack.HeaderField{{Name: ":method", Value: "POST"}}, true)
 	server.WriteRSTStream(1, http2.ErrCodeNo)
 	server.WriteGoAway(1, http2.ErrCodeProtocol, nil)
-	_, err = next.ReadHead()
+	_, err = next.ReadHead(nil)
 	return err
 }
