@@ -26,8 +26,9 @@ import (
 const (
 	// noLimit stands for a zero deadline.
 	noLimit = 366 * 24 * time.Hour
-	// mostOffers is how often a server may refuse a request. All but the first are on new connections.
-	mostOffers = 4
+	// mostOffers is how often a server may refuse a request. All but the first are on new connections, which
+	// a server that retires them young may do several times running before a starved node has sent anything.
+	mostOffers = 8
 )
 
 var errRefusedOften = fmt.Errorf("%w: %v", runtime.ErrOccupied, h2c.ErrRefused)
