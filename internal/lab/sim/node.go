@@ -56,6 +56,7 @@ type node struct {
 
 	open    bool // to clients
 	scale   weight.Scale
+	naps    naps
 	reading weight.Reading
 	heeded  weight.Reading // by clients
 	clients buyerSet

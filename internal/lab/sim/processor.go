@@ -77,6 +77,9 @@ func (n *node) occupy(p *processor, work time.Duration, wakes int) time.Duration
 	if n.now-p.loadAt >= crowdWindow {
 		p.takeLoad(n.now, &n.Costs)
 	}
+	if p == n.machine.cores {
+		n.naps.add(max(0, p.busyUntil-n.now) + p.wake + p.idleWake)
+	}
 	wait := p.queue(n.now, work.Seconds()*(1-n.Costs.WakeShare*p.load)) + time.Duration(wakes)*p.wake
 	if p.idleWake > 0 && p.luck.Float64() < float64(wakes)*(1-p.load)*float64(p.idleWake)/float64(hostStall) {
 		wait += time.Duration(p.luck.ExpFloat64() * float64(hostStall))

@@ -9,17 +9,27 @@ import (
 	"github.com/forktree/forktree/internal/sys/cores"
 )
 
-// weigh mirrors package node's. Each nap is taken to end as late as a thread that woke now would run.
+// naps stand for those of cores.HeldUp. Each of a node's jobs samples how late one would end.
+type naps struct {
+	heldUp float64 // the sum of the shares of their time
+	count  int
+}
+
+func (s *naps) add(late time.Duration) {
+	if s.count++; late > cores.TimerSlack {
+		s.heldUp += float64(late-cores.TimerSlack) / float64(cores.Nap+late)
+	}
+}
+
+// weigh mirrors package node's.
 func (n *node) weigh(span time.Duration) {
-	before := n.reading.Shed
+	before, heldUp := n.reading.Shed, float64(span)*n.naps.heldUp/float64(max(1, n.naps.count))
+	n.naps = naps{}
 	requested := func(d *deployment) bool { return n.now-d.lastRequest < quietSpell }
 	if before == 0 && !slices.ContainsFunc(n.deployments, requested) {
 		n.scale, n.reading = weight.Scale{}, weight.Reading{}
 		return
 	}
-	p := n.machine.cores
-	late := max(0, p.busyUntil-n.now) + p.wake + p.idleWake
-	heldUp := float64(span) * float64(max(0, late-cores.TimerSlack)) / float64(cores.Nap+late)
 	n.reading = n.scale.Observe(span, time.Duration(heldUp), n.agent.UsualHeldUp())
 	if shed := n.reading.Shed; shed != before {
 		n.after(scenario.WeightDelay, func() { n.heeded.Shed = shed })
