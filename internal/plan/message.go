@@ -105,6 +105,7 @@ type Local struct {
 	Outgoing int `cbor:",omitempty"` // of those, the ones that another snapshot's are replacing now
 	Canaries int `cbor:",omitempty"` // of those, the ones of a split's smaller side
 	Ending   int `cbor:",omitempty"` // of those, the ones that will soon be replaced for their memory
+	Failing  int `cbor:",omitempty"` // of those, the ones that fail their requests
 	Live     int // with those starting and those on their way out
 	Rights   int
 	Leaving  int `cbor:",omitempty"` // of those, set aside for a gift
@@ -216,6 +217,8 @@ type Outlook struct {
 	FleetHeld         int // their rights
 	// Canaries are those of Lasting that run a split's smaller side.
 	Canaries int `cbor:",omitempty"`
+	// Failing are the ready ones that fail their requests.
+	Failing int `cbor:",omitempty"`
 	// Overdue are starts that have taken far longer than usual. They are not among Starting.
 	Overdue int `cbor:",omitempty"`
 	// Retry asks this site, and in an order this node, to give up one of those.
@@ -329,8 +332,8 @@ type SiteSummary struct {
 	// Contested is the part of Room that it would have to take from other functions.
 	Contested int `cbor:",omitempty"`
 	// Of Ready, those that rights and room allow, and those that are kept for the floor.
-	Lasting, Kept int `cbor:",omitempty"`
-	Canaries      int `cbor:",omitempty"` // as in Outlook
+	Lasting, Kept     int `cbor:",omitempty"`
+	Canaries, Failing int `cbor:",omitempty"` // as in Outlook
 	// Starting are the instances that nodes have been asked for or have begun, and that are not ready.
 	Starting int     `cbor:",omitempty"`
 	Overdue  int     `cbor:",omitempty"` // as in Local

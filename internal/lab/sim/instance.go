@@ -216,7 +216,7 @@ func (l *lane) finish() {
 	if v != nil {
 		d.core.Answered(v.request, took, l.beganWhole)
 		if outcome == answered {
-			d.core.Succeeded(took)
+			d.core.Succeeded(&l.Instance, took)
 		}
 		d.core.Finish(v.request, took)
 		if l.image.whole && l.image.feeding > 0 {

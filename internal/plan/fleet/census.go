@@ -100,6 +100,7 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		c.outlook.Outgoing += s.Outgoing
 		c.outlook.Lasting += s.Lasting
 		c.outlook.Canaries += s.Canaries
+		c.outlook.Failing += s.Failing
 		c.outlook.Starting += s.Starting
 		c.outlook.Overdue += s.Overdue
 		c.outlook.Departing += s.Departing

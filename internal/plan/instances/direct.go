@@ -40,7 +40,7 @@ func (p *Pool) DoWithout(in *Instance) {
 func (in *Instance) InService() bool { return in.Ready && !in.held }
 
 func (p *Pool) grantClaims(in *Instance) {
-	for len(in.claims) > 0 && in.Busy < in.Lanes && in.workers == WorkerFree {
+	for len(in.claims) > 0 && in.Busy < in.Lanes && (in.workers == WorkerFree || in.ejected) {
 		in.Busy++
 		in.claims[0].Grant(in)
 		in.claims = in.claims[1:]

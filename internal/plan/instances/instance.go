@@ -46,11 +46,12 @@ type Instance struct {
 	Withdrawn   string // why it is to be retired as soon as it has started
 	held        bool   // ready, but waiting for the rest of its revision
 	provisional bool   // see Judge
-	outdated    bool   // it is to be replaced, although its snapshot is current
+	outdated    string // why it is to be replaced, although its snapshot is current
 	retiredAt   time.Duration
 	workers     Workers
 	claims      []Request // direct requests that wait for a lane
 	start
+	health
 }
 
 // A Process is the host's side of an Instance.

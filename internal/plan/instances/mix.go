@@ -32,7 +32,7 @@ func (p *Pool) isCanary(in *Instance) bool { return p.split() && in.Snapshot == 
 
 // isOutdated reports whether an instance is to make way for a successor.
 func (p *Pool) isOutdated(in *Instance) bool {
-	return p.source != nil && (in.outdated || in.Snapshot != p.source.Snapshot && !p.isCanary(in))
+	return p.source != nil && (in.outdated != "" || in.Snapshot != p.source.Snapshot && !p.isCanary(in))
 }
 
 // Mixed reports whether the pool is in a release or a split.
@@ -92,7 +92,7 @@ func (p *Pool) reconcileMix(want int) {
 }
 
 func (p *Pool) changeMix(want int) {
-	isMain := func(in *Instance) bool { return in.Snapshot == p.source.Snapshot && !in.outdated }
+	isMain := func(in *Instance) bool { return in.Snapshot == p.source.Snapshot && in.outdated == "" }
 	now := p.host.Now()
 	mix := pool.Mix{Live: len(p.all), Limit: p.Allowed(), Failing: p.failing() || !p.source.Whole}
 	mix.Cold, mix.CostlyForks = p.source.Cold, p.source.CostlyForks
@@ -114,7 +114,8 @@ func (p *Pool) changeMix(want int) {
 		}
 	}
 	change := p.remixer.Next(now, mix, p.State(), want)
-	left := p.retireSome(-change.Outdated, Dismissed, startedInOutage, func(in *Instance) bool { return in.outdated })
+	left := p.retireSome(-change.Outdated, Dismissed, superseded, func(in *Instance) bool { return in.outdated != "" && in.ejected })
+	left = p.retireSome(left, Dismissed, superseded, func(in *Instance) bool { return in.outdated != "" })
 	p.retireSome(left, Dismissed, superseded, p.isOutdated)
 	p.retireSome(-change.Main, Surplus, p.room.WhyEnd(p.ready), isMain)
 	why := p.room.WhyEnd(p.ready)
@@ -168,7 +169,7 @@ func (p *Pool) retireSome(count int, cause Cause, why string, of func(*Instance)
 	for _, busy := range []bool{false, true} {
 		for _, in := range p.all {
 			if count > 0 && in.Ready && in.Occupied() == busy && of(in) {
-				p.Retire(in, cause, why)
+				p.Retire(in, cause, cmp.Or(in.outdated, why))
 				count--
 			}
 		}

@@ -6,6 +6,7 @@ package instances
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
@@ -180,6 +181,7 @@ func (p *Pool) State() pool.State {
 	s.Lanes, s.Window = p.lanes(), p.window()
 	s.Long = max(p.shares.Long()/s.Lanes, p.blocked)
 	s.Crowded = p.crowded()
+	s.Starved = p.blocked > 0 && slices.ContainsFunc(p.all, (*Instance).isStarved)
 	s.Mixed = p.Sizer.Keep > 0 && p.Mixed()
 	if p.source != nil {
 		s.Limit = s.Allowed
@@ -222,6 +224,7 @@ func (p *Pool) Reconcile() {
 	defer p.yieldStreams()
 	p.setAlarm()
 	p.shedStarts()
+	p.tendHealth(want)
 	withTrial := p.tendOverdue(want)
 	if p.Mixed() {
 		p.reconcileMix(want)

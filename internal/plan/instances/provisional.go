@@ -39,7 +39,7 @@ func (p *Pool) Judge(in *Instance, lacksHost bool) {
 	}
 	for _, other := range p.all {
 		if other.provisional && other.startedAt <= in.startedAt {
-			other.outdated = true
+			other.outdated = startedInOutage
 		}
 	}
 	p.Reconcile()
@@ -66,7 +66,7 @@ func (p *Pool) Retry() {
 	}
 	for _, in := range slices.Backward(p.all) {
 		if in.provisional && in.Ready {
-			in.outdated = true
+			in.outdated = startedInOutage
 			p.Reconcile()
 			return
 		}

@@ -14,8 +14,11 @@ const (
 	Surplus
 )
 
-// retireSurplus takes idle instances. Beyond what rights and room allow it also takes those that streams fill, which need never fall idle.
+// retireSurplus takes ejected instances, and then idle ones. Beyond what rights and room allow it also takes those that streams fill, which need never fall idle.
 func (p *Pool) retireSurplus(want int) {
+	if p.ready > want && p.blocked > 0 {
+		p.retireSome(p.ready-want, Surplus, p.room.WhyEnd(p.ready), func(in *Instance) bool { return in.ejected })
+	}
 	for p.ready > want && len(p.idle) > 0 {
 		p.Retire(slices.MinFunc(p.idle, byLeastLoss), Surplus, p.room.WhyEnd(p.ready))
 	}

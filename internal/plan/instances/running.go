@@ -44,9 +44,6 @@ func (p *Pool) Answered(request *fair.Request, took time.Duration, wholeImage bo
 	}
 }
 
-// Succeeded follows Answered, unless the answer was a failure or a refusal.
-func (p *Pool) Succeeded(took time.Duration) { p.flow.Answered(took) }
-
 // Finish ends a running request, which has had its lane for that long. The caller must Release the lane, or hand it on.
 func (p *Pool) Finish(request *fair.Request, took time.Duration) {
 	at := p.findRunning(request)
@@ -91,6 +88,7 @@ func (p *Pool) Describe() plan.Local {
 	local.Overdue, local.Stalled = p.doubtfulStarts(), p.overdue > 0 || p.host.Now() < p.stalledUntil
 	held, _ := p.olderThan(sizer.HeldAfter())
 	local.Lingering, _ = p.olderThan(tuning.SlowEnd)
+	local.Failing = p.count((*Instance).isFailing)
 	fill := 0.0
 	for _, in := range p.all {
 		fill += in.Streams.Fill() // the clients of a retired one will come back
@@ -108,7 +106,7 @@ func (p *Pool) Describe() plan.Local {
 			local.Stopping++
 		}
 	}
-	local.Claimed = max(sizer.Claimed(state, held), float64(p.blocked)) + sizer.ClaimedByStreams(state, fill)
+	local.Claimed = max(sizer.Claimed(state, held), float64(p.blocked-p.count((*Instance).isStarved))) + sizer.ClaimedByStreams(state, fill)
 
 	concurrency := float64(state.Lanes)
 	if p.source != nil && p.source.Concurrency > 0 {

@@ -30,10 +30,18 @@ const (
 // SetWorkers does nothing unless the instance is ready.
 func (p *Pool) SetWorkers(in *Instance, workers Workers) {
 	if in.Ready && in.workers != workers {
-		p.noteWorkers(in, workers)
-		p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })
+		p.markWorkers(in, workers)
 		p.Offer(in)
 	}
+}
+
+// markWorkers leaves it to the caller to make the instance idle again. An ejected one has no worker to count on.
+func (p *Pool) markWorkers(in *Instance, workers Workers) {
+	if in.ejected {
+		workers = WorkersTaken
+	}
+	p.noteWorkers(in, workers)
+	p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })
 }
 
 func (p *Pool) noteWorkers(in *Instance, workers Workers) {

@@ -50,6 +50,8 @@ type State struct {
 	Allowed int
 	// Crowded says that one more stream would take a lane of any Idle instance, for want of places beside those.
 	Crowded bool
+	// Starved says that an instance gets no requests for want of a connection, as a further one would.
+	Starved bool
 	// Mixed says that the instances are of several revisions. It matters only with a Keep.
 	Mixed bool
 }

@@ -144,7 +144,7 @@ func (s *Sizer) cores(state State) float64 {
 
 // useful is the most instances that a queue can bring.
 func (s *Sizer) useful(state State) int {
-	if state.Window > 0 {
+	if state.Window > 0 || state.Starved {
 		return min(state.Limit, s.Target)
 	}
 	if s.Allowance.Cores == 0 {

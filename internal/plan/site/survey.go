@@ -306,6 +306,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Contested += max(0, n.room-max(n.vacant, n.allotment.Room))
 		sum.Starting, sum.Flow = sum.Starting+n.starting(), sum.Flow.Add(n.Flow)
 		sum.Canaries += max(0, n.lasting()-(n.Ready-n.Canaries))
+		sum.Failing += n.Failing
 		sum.Departing += max(0, min(n.Live, n.Rights)-n.room)
 		sum.Successors += btoi(s.forSuccessor(n) > n.Ready)
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)

@@ -188,7 +188,7 @@ func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (run
 	b.grow = spec.Grow // what it writes is no copy of anything, so dirty_budget_mb is only the first reservation
 	go in.watch(img, b)
 	go in.watchFiles()
-	return replica{in, in, in, in, in, in}, nil
+	return replica{in, in, in, in, in, in, in}, nil
 }
 
 // A replica has nothing to settle, and no pages to trace.
@@ -199,6 +199,7 @@ type replica struct {
 	runtime.Prober
 	runtime.Scraper
 	runtime.Hurrier
+	runtime.Patient
 }
 
 // startReplica returns once the replica can be given the sample. After an error no process is left.

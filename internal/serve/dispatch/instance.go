@@ -67,6 +67,8 @@ type instance struct {
 
 	directWatch *time.Timer // set while a direct request has its only lane
 
+	chart
+
 	limits    streamLimits
 	streams   openStreams
 	retiredAt time.Time

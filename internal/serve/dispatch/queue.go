@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -145,7 +144,11 @@ func (p *Pool) settle(v *visit, took time.Duration, err error) {
 
 // judge retires an instance if a request's error speaks against it, with mu held.
 func (p *Pool) judge(in *instance, err error) {
-	if err == nil || err == ErrNotIdempotent || errors.Is(err, runtime.ErrOccupied) || runtime.CostsOneRequest(err) {
+	if err == nil || err == ErrNotIdempotent || errors.Is(err, runtime.ErrOccupied) {
+		return
+	}
+	if runtime.CostsOneRequest(err) {
+		p.noteError(in, err)
 		return
 	}
 	if _, overdue := errors.AsType[*runtime.Overdue](err); !overdue {
@@ -156,9 +159,7 @@ func (p *Pool) judge(in *instance, err error) {
 // learnFrom tells the sizer how long a request took to be answered, with mu held.
 func (p *Pool) learnFrom(v *visit, took time.Duration) {
 	p.rules.Answered(v.joined, took, v.wholeImage)
-	if v.status < http.StatusInternalServerError && v.status != http.StatusTooManyRequests {
-		p.rules.Succeeded(took)
-	}
+	p.noteAnswer(v.on, v.status, took)
 	v.on.unseen++
 }
 

@@ -30,12 +30,13 @@ func (p *Pool) allowance() pool.Allowance {
 	return p.rules.Sizer.Allowance
 }
 
-// Measure tells the sizer what the instances have computed since the last call. newClock returns a clock
+// Measure tells the sizer what the instances have computed since the last call, and which lack permits. newClock returns a clock
 // of a process's processor time. Only one goroutine may call it, about every pool.MeasureEvery.
 func (p *Pool) Measure(newClock func(pid int) func() time.Duration) {
 	before, used := p.meter, time.Duration(0)
 	p.meter = meter{time.Now(), map[string]*clock{}}
-	for _, in := range p.readyInstances() {
+	ready := p.readyInstances()
+	for _, in := range ready {
 		c := before.clocks[in.ID]
 		if c == nil {
 			c = &clock{read: newClock(in.PID)}
@@ -51,6 +52,9 @@ func (p *Pool) Measure(newClock func(pid int) func() time.Duration) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, in := range ready {
+		p.notePermits(in)
+	}
 	p.rules.Computed(p.meter.at.Sub(before.at), used)
 }
 

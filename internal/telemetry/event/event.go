@@ -26,6 +26,7 @@ const (
 	InstanceStarted Kind = "instance-started" // Instance, Mode, Parent
 	InstanceReady   Kind = "instance-ready"   // Took
 	InstanceGone    Kind = "instance-gone"    // Reason
+	InstanceAiling  Kind = "instance-ailing"  // Reason: why it may get no requests, or a successor
 	Provisional     Kind = "provisional"      // Reason: the hosts that a replica started without; it is replaced once they are back
 	WorkCutOff      Kind = "work-cut-off"     // Reason: what an instance had not finished when it ended
 

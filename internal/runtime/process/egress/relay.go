@@ -33,8 +33,6 @@ const (
 
 	maxConnections = 256 // from one instance to one host, unless its requests may have more
 	dialTimeout    = 10 * time.Second
-	// permitWait outlasts the return of another node's idle permit, and not a clone's wait for rest.
-	permitWait = 2 * time.Second
 	// drainTime is for the last of what one end has sent, once that end is gone.
 	drainTime = 2 * time.Second
 )
@@ -137,6 +135,7 @@ type Session struct {
 	gates   []*gate
 	conns   map[ends]*connection
 	watched map[*watch]struct{} // nil unless watchAll is running
+	claims  map[string]*claim   // by host
 	ignored time.Time           // when a SYN last was
 	said    []string
 }
@@ -300,23 +299,6 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string, withhe
 	defer s.watch(c)()
 	c.carry(s.config.Tap)
 }
-
-func (s *Session) awaitPermit(target string) (release func(), err error) {
-	limit := outbound.LimitOf(s.config.Limits, target)
-	if limit == 0 || s.relay.Permits == nil {
-		return func() {}, nil
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, permitWait)
-	defer cancel()
-	s.unpermitted.Add(1)
-	if release, err = s.relay.Permits.Acquire(ctx, target, limit); err == nil {
-		s.unpermitted.Add(-1)
-	}
-	return release, err
-}
-
-// LackedPermit reports whether a connection has gone without a permit so far. The session may be nil.
-func (s *Session) LackedPermit() bool { return s != nil && s.unpermitted.Load() > 0 }
 
 // awaitInside returns the server's side of an admitted connection, or nil if none
 // comes within synRetry. It waits in steps, so that a freeze of the node uses up
