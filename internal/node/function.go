@@ -123,6 +123,7 @@ func (l *loop) deploy(f *function, record catalog.Function) {
 	switch {
 	case f.front == nil:
 		f.front = l.gateway.Add(record.Spec, f.pool, l.fleet.Rank(l.Name))
+		f.pool.SetGateway(f.front.AskRunning)
 	case !f.rules.Deployed():
 		l.forgetHistory(f) // requests may have ended since the delete
 		f.front.SetSpec(record.Spec)

@@ -20,6 +20,8 @@ const (
 	// lateLoadLimit is how long a load may go on after its server is ready. It outlasts the usual clients' timeouts for connecting.
 	lateLoadLimit = 15 * time.Second
 	lateLoadPoll  = 100 * time.Millisecond
+	// runningTries allows for instances that refuse most requests, as they do when more are wanted.
+	runningTries = 20
 )
 
 // startJudged starts a replica, and compares its calls with those of its revision's first start.
@@ -55,28 +57,50 @@ func startJudged(ctx context.Context, r Runtime, spec CloneSpec) (Instance, erro
 }
 
 // compareSample fails if a replica that no host has answered gives a steady answer of another status or length than the deploy's.
-// An answer from any host could explain the difference, since data changes.
+// An answer from any host could explain the difference, since data changes. So could the outage itself: see reportsOutage.
 func compareSample(ctx context.Context, replica Instance, spec CloneSpec, record *reads.Record) error {
 	fn := spec.Function
 	if fn.Start.Sample == 0 || record.AnyAnswered() {
 		return nil
 	}
 	var digests [2]uint32
+	var shape uint32
+	callsHost := true
 	for i := range digests {
+		failures := record.Failures()
 		encoded, err := replica.Invoke(ctx, nil, fn.SampleRequest())
 		if err != nil {
 			return fmt.Errorf("the sample request failed: %w", err)
 		}
 		response, _ := abi.ParseResponse(encoded) // the runtime has checked it
-		if reads.Shape(response) == fn.Start.Sample {
+		if shape = reads.Shape(response); shape == fn.Start.Sample {
 			return nil
 		}
-		digests[i] = reads.Digest(response)
+		digests[i], callsHost = reads.Digest(response), callsHost && record.Failures() > failures
 	}
-	if digests[0] != digests[1] || record.AnyAnswered() || spec.History.SampleVaries(fn, digests[0]) {
+	if digests[0] != digests[1] || record.AnyAnswered() || spec.History.SampleVaries(fn, digests[0]) || reportsOutage(ctx, spec, shape, callsHost) {
 		return nil
 	}
 	return fmt.Errorf("%s, and it does not answer the sample as it did at the deploy", record.Lacks(fn))
+}
+
+// reportsOutage says that a replica with all its data would answer the sample in that shape too. A running instance shows
+// that. With none, it is believed of a sample that has called the failed host each time, and so does not rely on the start.
+func reportsOutage(ctx context.Context, spec CloneSpec, shape uint32, callsHost bool) bool {
+	if spec.AskRunning == nil {
+		return callsHost
+	}
+	for range runningTries {
+		encoded, anyRuns := spec.AskRunning(ctx, spec.Function.SampleRequest())
+		if !anyRuns {
+			return callsHost
+		}
+		if response, err := abi.ParseResponse(encoded); err == nil {
+			return reads.Shape(response) == shape
+		}
+		poll.Sleep(ctx, lateLoadPoll)
+	}
+	return false
 }
 
 // reportCalls takes what the start had missed when it became ready. If that is nothing, it waits until each host of the revision's

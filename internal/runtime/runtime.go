@@ -72,6 +72,9 @@ type CloneSpec struct {
 	// Judged, unless nil, may be called once for a replica, before or after Start returns. lacks describes
 	// the hosts that its start did without, and is empty if it did as well as the revision's first.
 	Judged func(lacks string)
+	// AskRunning, unless nil, sends a request to an instance that is in service. anyRuns is false if there is none, and the
+	// response is nil if none answered.
+	AskRunning func(ctx context.Context, request []byte) (response []byte, anyRuns bool)
 }
 
 // An Instance is one cloned process. It runs as many requests at a time as its

@@ -113,6 +113,47 @@ func TestReplicasWhoseSampleShowsTheDateStartWithoutAHost(t *testing.T) {
 	s.run("scale", "shop", "4")
 }
 
+func TestReplicasStartWithoutAHostIfRunningOnesReportItsOutageToo(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeProcess)
+	s.write("min: 1\nsample: {path: /prices-up}")
+	s.run("deploy", s.dir, "-e", "WATCHES=1")
+	s.status.Store(http.StatusServiceUnavailable)
+	s.run("scale", "shop", "4")
+}
+
+func TestWithNoInstanceLeftOnlyReplicasWhoseSampleCallsTheHostStartWithoutIt(t *testing.T) {
+	t.Parallel()
+	for sample, starts := range map[string]bool{"/stock": true, "/": false} {
+		t.Run(fmt.Sprint(starts), func(t *testing.T) {
+			s := newShop(t, manifest.RuntimeProcess)
+			s.write("idle: 1s\nsample: {path: " + sample + "}")
+			s.run("deploy", s.dir)
+			s.run("scale", "shop", "0")
+			clustertest.Eventually(s, func() error {
+				if ids := s.readyIDs(); len(ids) > 0 {
+					return fmt.Errorf("%v still run", ids)
+				}
+				return nil
+			})
+			s.status.Store(http.StatusServiceUnavailable)
+			if starts {
+				s.run("scale", "shop", "4")
+				return
+			}
+			clustertest.Eventually(s, func() error {
+				if response, body := clustertest.Get(s, s.url()); response.StatusCode == http.StatusOK {
+					s.Fatalf("the quote is %q", body)
+				}
+				if said := s.run("events", "--last", "500"); !strings.Contains(said, "does not answer the sample as it did") {
+					return fmt.Errorf("no start has been refused:\n%s", said)
+				}
+				return nil
+			})
+		})
+	}
+}
+
 func TestReplicasWhoseSampleNamesThemStartWithoutAHost(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, manifest.RuntimeProcess)

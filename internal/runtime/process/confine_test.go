@@ -127,8 +127,14 @@ func TestCloneTakesRequestsAtOnceUntilTheirTimeout(t *testing.T) {
 
 	s.fn.Timeout = 300 * time.Millisecond
 	in = s.clone(img)
-	if _, err := in.Invoke(context.Background(), nil, python(`barrier.wait()`)); !errors.Is(err, runtime.ErrTimeout) {
+	if _, err := in.Invoke(context.Background(), nil, python(`barrier.wait()`)); !errors.Is(err, runtime.ErrLeftRunning) {
 		t.Errorf("got %v", err)
+	}
+
+	s.fn.Concurrency = 1 // so its next request must not meet that handler
+	in = s.clone(img)
+	if _, err := in.Invoke(context.Background(), nil, python(`barrier.wait()`)); !errors.Is(err, runtime.ErrTimeout) || runtime.CostsOneRequest(err) {
+		t.Errorf("with one lane, got %v", err)
 	}
 	<-in.Gone()
 }

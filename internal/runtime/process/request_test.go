@@ -65,8 +65,10 @@ func TestHungRequestDoesNotEndItsNeighbours(t *testing.T) {
 	}()
 	expect(t, in, `begun.wait(); time.sleep(7)`, "")
 	expect(t, in, `givenUp.wait(); time.sleep(0.2); answer = "mine"`, "mine")
-	if err := <-hung; !errors.Is(err, runtime.ErrTimeout) {
+	if err := <-hung; !errors.Is(err, runtime.ErrLeftRunning) {
 		t.Errorf("the hung request got %v", err)
 	}
+	expect(t, in, `answer = "later"`, "later")
+	in.Stop()
 	<-in.Gone()
 }

@@ -228,11 +228,8 @@ func TestOneTimeoutDoesNotCostAServerItsStreams(t *testing.T) {
 	if err := process.JudgeTimeout(in); !errors.Is(err, runtime.ErrTimeout) || !runtime.CostsOneRequest(err) {
 		t.Errorf("the first gave %v", err)
 	}
-	for range process.DoubtAfter - 2 {
-		process.JudgeTimeout(in)
-	}
-	if runtime.CostsOneRequest(process.JudgeTimeout(in)) {
-		t.Error("a server that answers no request was kept")
+	if err := process.JudgeTimeout(in); errors.Is(err, runtime.ErrLeftRunning) {
+		t.Error("it asks for a successor, which would cut its streams off")
 	}
 }
 

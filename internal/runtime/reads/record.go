@@ -25,6 +25,7 @@ type Record struct {
 	withheld bool   // see TryWithout
 	over     func() // if not nil, it is called once the start is over
 	sample   atomic.Uint32
+	failures atomic.Int64
 	aside    atomic.Bool // see Aside
 
 	mu     sync.Mutex // guards the rest
@@ -103,6 +104,9 @@ func (r *Record) seal() []*Conversation {
 // Note records how a call to a host or database has ended.
 func (r *Record) Note(to string, outcome Outcome) {
 	r.edit(to, func(h *host) {
+		if outcome.Failed() {
+			r.failures.Add(1)
+		}
 		if h.lastOutage = ""; outcome.outage {
 			h.lastOutage = outcome.fault
 		}
@@ -116,6 +120,9 @@ func (r *Record) Note(to string, outcome Outcome) {
 		}
 	})
 }
+
+// Failures counts the calls that have failed so far.
+func (r *Record) Failures() int64 { return r.failures.Load() }
 
 func withOddity(oddities []string, oddity string) []string {
 	if len(oddities) >= mostOddities || slices.Contains(oddities, oddity) {

@@ -189,6 +189,7 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 		ctx, spec.Hold = in.ahead.ctx, p.holdSpare(in.ahead, img, &unpin)
 	}
 	spec.MustDeclare, spec.Judged = true, func(lacks string) { p.judged(in, lacks) }
+	spec.AskRunning = p.askRunning
 	process, err := start(ctx, spec)
 	if errors.Is(err, runtime.ErrUndeclaredCall) && ctx.Err() == nil {
 		tries = coldSampleTries

@@ -103,8 +103,9 @@ type Pool struct {
 
 	mu       sync.Mutex // guards the rest
 	rules    *instances.Pool
-	loading  bool // a call of Source.Load is under way
-	retrying bool // a timer of retryLater is set
+	loading  bool                                 // a call of Source.Load is under way
+	retrying bool                                 // a timer of retryLater is set
+	gateway  func(context.Context, []byte) []byte // see SetGateway
 
 	early      chan struct{} // while the source's Stall is pool.Never; closed after
 	learnUntil time.Time     // zero unless the working set is being learnt

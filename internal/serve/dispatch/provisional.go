@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
@@ -19,6 +20,24 @@ func (p *Pool) judged(in *instance, lacks string) {
 		p.retrying = true
 		p.retryLater(time.Now(), true)
 	}
+}
+
+// SetGateway takes the way to any of the function's instances in the fleet. ask returns nil if none answers.
+func (p *Pool) SetGateway(ask func(ctx context.Context, request []byte) []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.gateway = ask
+}
+
+// askRunning implements runtime.CloneSpec.AskRunning.
+func (p *Pool) askRunning(ctx context.Context, request []byte) (response []byte, anyRuns bool) {
+	p.mu.Lock()
+	ask, none := p.gateway, p.rules.Ready() == 0 && p.rules.Fleet.NoneReady
+	p.mu.Unlock()
+	if ask == nil || none {
+		return nil, false
+	}
+	return ask(ctx, request), true
 }
 
 // retryLater needs mu. The tries end after a whole pause with no provisional replica, since there may be none between one and its successor.

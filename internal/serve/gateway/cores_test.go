@@ -102,6 +102,9 @@ func (m *machine) start(ctx context.Context, spec runtime.CloneSpec, l layout) (
 	}
 	in, err := puppet{}.Clone(ctx, spec)
 	workers := make(chan struct{}, cmp.Or(l.workers, l.lanes, 1))
+	if l.database != nil {
+		workers = l.database()
+	}
 	return computingInstance{sleepingInstance{in}, m, pid, l.computes, workers}, err
 }
 
@@ -199,6 +202,25 @@ func TestServerWithFewerWorkersThanLanesGetsInstancesForItsWorkers(t *testing.T)
 		p.offer(500, 5*time.Second, 20*ms)
 		if good := p.offer(500, 5*time.Second, 20*ms); good < 490 {
 			t.Errorf("%.0f of 500 a second were answered in time", good)
+		}
+		p.take()
+	})
+}
+
+func TestInstancesStopGrowingWhenTheirDatabaseAnswersNoMore(t *testing.T) {
+	l := layout{rights: []int{8, 8}, cores: 32, computes: ms / 5, lanes: 16, start: 200 * ms, min: 1}
+	l.database = sync.OnceValue(func() chan struct{} { return make(chan struct{}, 1) })
+	onEach(t, map[string]layout{"one row": l}, func(t *testing.T, p *plannedFleet) {
+		p.offer(20, 3*time.Second, 9*ms)
+		p.offer(150, time.Second, 9*ms)
+		p.offer(400, 5*time.Second, 9*ms)
+		good := p.offer(400, 5*time.Second, 9*ms)
+		if _, _, started := p.take(); good < 90 || started > 12 {
+			t.Errorf("%.0f a second were answered in time, of the database's 100, and %d instances started", good, started)
+		}
+		p.offer(400, 2*time.Second, 0)
+		if good := p.offer(400, 3*time.Second, 0); good < 395 {
+			t.Errorf("once it has recovered, %.0f of 400 a second are", good)
 		}
 		p.take()
 	})

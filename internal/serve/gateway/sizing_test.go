@@ -46,6 +46,7 @@ type layout struct {
 	pairs           bool          // every two nodes share a site
 	lanes, min      int
 	deadline, start time.Duration
+	database        func() chan struct{} // if set, gives the workers that all instances share
 	cold            bool
 	lifetime        time.Duration // if set, each instance uses up its memory in this time
 }

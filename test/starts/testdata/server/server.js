@@ -10,6 +10,8 @@ text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
   if (process.env.EXITS && answer.startsWith('nothing')) process.exit(1);
   const [cents, other, lingers] = answer.split(' ');
   const today = cents === 'nothing' ? '2027-01-02' : '2027-01-01'; // an outage comes on the day after the deploy
+  let pricesUp = cents !== 'nothing';
+  if (process.env.WATCHES) setInterval(() => text(process.env.PRICES).catch(() => 'nothing').then((now) => (pricesUp = !now.startsWith('nothing'))), 200);
   if (lingers) process.on('SIGTERM', () => {});
   if (other) await text(other);
   if (process.env.OPENS) await new Promise((open) => require('net').connect(new URL(process.env.POOL).port, '127.0.0.1', open).on('error', () => {}));
@@ -21,6 +23,8 @@ text(process.env.PRICES).catch(() => 'nothing').then(async (answer) => {
     else if (request.url === '/job') process.on('SIGTERM', () => setTimeout(() => text(process.env.POOL + '/finished').then(() => process.exit()), 6000)), text(process.env.POOL + '/took').then(() => response.end());
     else if (request.url === '/greeted') require('net').connect(process.env.DATABASE, '127.0.0.1').once('data', () => response.end()).on('error', () => {}).on('close', () => response.writableEnded || response.writeHead(500).end());
     else if (request.url === '/no-price') response.end();
+    else if (request.url === '/stock') text(process.env.PRICES).catch(() => 'nothing').then((stock) => response.end(stock));
+    else if (request.url === '/prices-up') response.end(pricesUp ? 'up' : 'down');
     else if (request.url === '/dated') response.end(today);
     else if (request.url === '/name') response.end(require('os').hostname());
     else if (request.url === '/after-clone') setTimeout(() => response.end(), Number(process.env.HOOK_MS));
