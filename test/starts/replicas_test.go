@@ -127,9 +127,8 @@ func TestWithNoInstanceLeftOnlyReplicasWhoseSampleCallsTheHostStartWithoutIt(t *
 	for sample, starts := range map[string]bool{"/stock": true, "/": false} {
 		t.Run(fmt.Sprint(starts), func(t *testing.T) {
 			s := newShop(t, manifest.RuntimeProcess)
-			s.write("idle: 1s\nsample: {path: " + sample + "}")
+			s.write("min: 0\nidle: 1s\nsample: {path: " + sample + "}")
 			s.run("deploy", s.dir)
-			s.run("scale", "shop", "0")
 			clustertest.Eventually(s, func() error {
 				if ids := s.readyIDs(); len(ids) > 0 {
 					return fmt.Errorf("%v still run", ids)

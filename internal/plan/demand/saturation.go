@@ -76,9 +76,27 @@ func (r round) took() float64 { return r.sum.Spent / r.sum.Answers }
 // ahead is the seconds that a request which began now would take, if the answers kept their rate.
 func (r round) ahead() float64 { return max(r.took(), r.sum.Running/r.sum.Answers) }
 
-// behind says that requests are being refused or are piling up, beyond what chance would explain.
-func (r round) behind() bool {
-	return r.sum.Full && !r.sum.Growing || r.sum.Offered-r.sum.Answers > max(r.sum.Offered/10, 2*math.Sqrt(r.sum.Offered))
+// behind says that requests are being refused or are piling up, by so many standard deviations of their number at least.
+func (r round) behind(deviations float64) bool {
+	return r.sum.Full && !r.sum.Growing || r.sum.Offered-r.sum.Answers > max(r.sum.Offered/10, deviations*math.Sqrt(r.sum.Offered))
+}
+
+// A standstill is a run of rounds that are behind, and whose answers do not grow.
+type standstill struct {
+	first, all round
+	rounds     int
+}
+
+func (s *standstill) add(last, r round) {
+	if !r.behind(0) {
+		*s = standstill{}
+		return
+	}
+	if s.rounds == 0 || r.rate() > noticeable*min(last.rate(), s.first.rate()) {
+		*s = standstill{first: r}
+	}
+	s.all.add(r)
+	s.rounds++
 }
 
 // drains says that requests from before a cut to so many lanes are still running, or ending.
@@ -111,7 +129,8 @@ func (c *creep) goesOn(r round, slow float64) bool {
 // Saturation finds where further requests at once bring no further answers. Its zero value is ready to use.
 type Saturation struct {
 	at, setAt, settledAt time.Duration
-	open, last, earlier  round
+	open, last           round
+	still                standstill
 	creep                creep
 	need                 float64 // seconds that a request takes if it waits for no other; 0 if unknown
 
@@ -159,34 +178,40 @@ func (s *Saturation) judge(r round, deadline float64) {
 	}
 	s.need = cmp.Or(s.need, r.took())
 	s.need -= max(0, s.need-r.took()) / 4
-	earlier, last, slow := s.earlier, s.last, max(slowedBy*s.need, slowShare*deadline)
-	s.earlier, s.last = last, r
-	switch {
-	case s.limit.Lanes > 0:
+	last := s.last
+	if s.last = r; s.limit.Lanes > 0 {
 		s.adjust(last, r, deadline)
-	case r.sum.Calls && r.took() < harmlessShare*deadline:
-	case earlier.seconds > 0 && standsStill(earlier, last, r, slow):
-		if r.took() > noticeable*last.took() {
-			s.begin(r, r.rate()*slow)
-		} else if r.took() > harmlessShare*deadline {
-			s.begin(r, trialCut*r.running())
-		}
-	case s.creep.goesOn(r, slow) && !r.sum.Growing:
+	} else {
+		s.watch(last, r, deadline)
+	}
+}
+
+// watch ends a round with no limit. The answers must have stood still although instances were added, or with none to come.
+func (s *Saturation) watch(last, r round, deadline float64) {
+	still := &s.still
+	still.add(last, r)
+	certain, grown := still.rounds > 1 && still.all.behind(3), r.ready()/still.first.ready()
+	addedInVain := certain && grown >= marked && r.took() > noticeable*still.first.took()
+	noneToCome := certain && still.rounds > 2 && !r.sum.Growing && !last.sum.Growing
+	slow := max(slowedBy*s.need, slowShare*deadline)
+	if addedInVain && grown >= 2 && still.rounds > 3 { // which leaves little doubt
+		slow = s.held(deadline)
+	}
+	creeps := s.creep.goesOn(r, slow) && !r.sum.Growing
+	switch stands := (addedInVain || noneToCome) && last.took() >= slow/2; {
+	case r.took() < slow, r.sum.Calls && r.took() < harmlessShare*deadline:
+	case stands && (addedInVain || r.took() > noticeable*last.took()):
+		s.begin(r, r.rate()*slow)
+	case stands && r.took() > harmlessShare*deadline, creeps:
 		s.begin(r, trialCut*r.running())
 	}
 }
 
-// standsStill takes three rounds in a row. The answers must not have grown although instances were added, or with none to come.
-func standsStill(earlier, last, r round, slow float64) bool {
-	if r.took() < slow || last.took() < slow/2 || !r.behind() || !last.behind() || r.rate() > noticeable*last.rate() {
-		return false
-	}
-	addedInVain := r.ready() >= marked*last.ready() && r.took() > noticeable*last.took()
-	return addedInVain || !r.sum.Growing && !last.sum.Growing && r.rate() < noticeable*earlier.rate()
-}
+// held is the seconds that a limit lets requests take.
+func (s *Saturation) held(deadline float64) float64 { return max(slowedBy*s.need, heldShare*deadline) }
 
 func (s *Saturation) begin(r round, lanes float64) {
-	s.onset, s.rounds, s.creep = r, 0, creep{}
+	s.onset, s.rounds, s.creep, s.still = r, 0, creep{}, standstill{}
 	s.setLanes(r, lanes)
 }
 
@@ -200,7 +225,7 @@ func (s *Saturation) adjust(last, r round, deadline float64) {
 		s.need = min(s.need, trialCut*r.took()/slowedBy)
 	}
 	neverWaited := tooDeep && last == s.onset && r.took() > last.ahead()*math.Sqrt(left)
-	switch change := max(slowedBy*s.need, heldShare*deadline) / r.took(); {
+	switch change := s.held(deadline) / r.took(); {
 	case neverWaited, r.running() < s.limit.Lanes/2:
 		s.limit = Limit{}
 	case tooDeep:

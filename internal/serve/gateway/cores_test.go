@@ -208,7 +208,7 @@ func TestServerWithFewerWorkersThanLanesGetsInstancesForItsWorkers(t *testing.T)
 }
 
 func TestInstancesStopGrowingWhenTheirDatabaseAnswersNoMore(t *testing.T) {
-	l := layout{rights: []int{8, 8}, cores: 32, computes: ms / 5, lanes: 16, start: 200 * ms, min: 1}
+	l := layout{rights: []int{8, 8}, cores: 32, computes: ms / 5, lanes: 16, deadline: time.Second, start: 200 * ms, min: 1}
 	l.database = sync.OnceValue(func() chan struct{} { return make(chan struct{}, 1) })
 	onEach(t, map[string]layout{"one row": l}, func(t *testing.T, p *plannedFleet) {
 		p.offer(20, 3*time.Second, 9*ms)
