@@ -32,7 +32,7 @@ func (p *Pool) SetGateway(ask func(ctx context.Context, request []byte) []byte) 
 // askRunning implements runtime.CloneSpec.AskRunning.
 func (p *Pool) askRunning(ctx context.Context, request []byte) (response []byte, anyRuns bool) {
 	p.mu.Lock()
-	ask, none := p.gateway, p.rules.Ready() == 0 && p.rules.Fleet.NoneReady
+	ask, none := p.gateway, p.rules.Ready()+p.rules.Fleet.Running() == 0
 	p.mu.Unlock()
 	if ask == nil || none {
 		return nil, false
