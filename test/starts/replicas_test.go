@@ -141,8 +141,8 @@ func TestWithNoInstanceLeftOnlyReplicasWhoseSampleCallsTheHostStartWithoutIt(t *
 				return
 			}
 			clustertest.Eventually(s, func() error {
-				if response, body := clustertest.Get(s, s.url()); response.StatusCode == http.StatusOK {
-					s.Fatalf("the quote is %q", body)
+				if got := s.visit("", 1); got[http.StatusOK] > 0 {
+					s.Fatalf("buyers were answered with no price: %v", got)
 				}
 				if said := s.run("events", "--last", "500"); !strings.Contains(said, "does not answer the sample as it did") {
 					return fmt.Errorf("no start has been refused:\n%s", said)
