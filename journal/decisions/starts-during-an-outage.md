@@ -44,11 +44,16 @@ The comparison was first of the whole body. A tester's healthy server, whose pag
 a restart of its nodes had no instance until the minute changed. Now only the status and the length are compared with the deploy's. Missing data that leaves the length as it was
 makes a replica provisional, and a date whose length changes still refuses one. Refusing only while a sound replica serves was not built: it gives wrong answers just when all are lost.
 
-**Costs.** A healthy server's newest replica on each node is restarted now and then while its collector is down. A server whose sample
-reports a missing host with status 200 can start no replica meanwhile, even if it has none; the error says why. At a full quota a Go function's drain now
+**A sample that reports the outage itself** was at first refused too, so such a server could not scale while an optional host was down. Now a replica that is about to be refused
+is compared with a running instance, anywhere in the fleet, and serves if that answers in the same shape. With none running, it serves if its sample called the failed host both times,
+since that answer does not rest on the start. Serving whenever no instance runs would be plainer, but sells with no price after a restart.
+
+**Costs.** A healthy server's newest replica on each node is restarted now and then while its collector is down. A server that has no instance, and whose sample
+reports with status 200 what its start or a timer found of the host, can start none meanwhile; the error says why. At a full quota a Go function's drain now
 [waits for its hosts](../bugs/bug-j1724-drain-waits-for-an-optional-host.md), as a server's does.
 
 **What is left.** While the host is down, a replica whose sample does not show the loss gives wrong answers.
 
 **Tests.** `TestReplicasStartWithoutAHostThatTheyOnlyGreetButNotWithoutTheirData`, `TestReplicasThatStartedWithoutTheirDataAreReplacedOnceItIsBack`,
+`TestReplicasStartWithoutAHostIfRunningOnesReportItsOutageToo`, `TestWithNoInstanceLeftOnlyReplicasWhoseSampleCallsTheHostStartWithoutIt`,
 `TestReplicasWhoseSampleNamesThemStartWithoutAHost`, `TestReplicasServeThroughAnOutageAndAreReplacedAfterIt`, `TestLoadThatEndsAfterItsServerIsReadyIsJudgedToo`.
