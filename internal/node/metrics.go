@@ -65,7 +65,7 @@ func (n *node) gatherDepot(sink metrics.Sink) {
 	cache := n.depot.Cached()
 	sink.Gauge("disk_cache_bytes", "Disk space that cached images take.", float64(cache.Bytes))
 	sink.Gauge("disk_cache_limit_bytes", "The most that they may take, by the flag and by the disk's free space.", float64(cache.Limit))
-	sink.Gauge("reserve_bytes", "Memory kept touched for the next image.", float64(stats.ReserveBytes))
+	sink.Gauge("reserve_bytes", "Memory kept touched for the next image, and for new clones.", float64(stats.ReserveBytes))
 	sink.Gauge("reserve_missing_bytes", "Memory that the reserve lacks.", float64(stats.ReserveMissingBytes))
 	sink.Flag("lazy_forks_supported", "Whether the node can use userfaultfd.", stats.LazyUnsupported == nil)
 	const orphans = "Orphans of a lost parent, and what became of them."

@@ -64,3 +64,12 @@ had six instances. It now keeps them open.
 
 A third of `calibrate/requests.yaml` on 12 vCPUs, twice in turn: instances took 4.44 and 4.81 CPU seconds before, and 3.48 and 3.25 after. Nodes
 took 2.84 and 3.00, then 2.98 and 2.73. By the calibration's formula that is 0.77 of the instance's cost, so 422 µs became 325.
+
+## Masks
+
+`hard/step-16` lost 3.4 and 13% in Go, on cores that were over 85% busy, where Node.js and Java lost nothing. The same loop took Go a quarter longer than C.
+Go keeps a `uint32` in 64 bits and masks it before a shift, which became an `and` with a constant in memory. 046cb123 writes that as a wrap and an extension, which becomes a move.
+70 million steps took 152 to 155 ms before and 123 to 125 after, against 116 to 123 in C. In the scenario an instance takes 2,120 to 2,200 µs a request, where it took 2,480 to 2,590.
+
+That is still 400 more than in Node.js. We guess at the three jumps that each turn takes, beside a busy hyperthread: Go enters a loop at its end, so the way back goes through the loop's dispatch.
+Turning such loops round was not built.

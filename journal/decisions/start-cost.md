@@ -67,3 +67,31 @@ nothing. Its p99 was 25 to 32 ms in Go, 70 to 86 in Node.js, and 16 to 19 in Jav
 - **Looking at threads is a tenth of Java's start,** so cheaper reads would show. They are within the noise: most of that time is the kernel's, in making the files' text.
 - **`getrusage` of the children counts a clone.** It misses processes that end with their namespace, which was two thirds of Java's cell.
 - **GnuTLS's constructor is much of CRIU's start.** Without it `criu --version` took the same 4.5 ms.
+
+## A second look
+
+Four quiet cores each of a 32-core EPYC VM, with `perf record -C` over 40 starts with their first answers and ends, 35 s after the checkpoint. One run each, side by side. In ms:
+
+| | Node | CRIU | Warden | Server, and the kernel's threads | All | Times |
+|---|---|---|---|---|---|---|
+| Node.js, c03f4e22 | 36.8 | 23.1 | 18.9 | 22.3 | 101 | |
+| Node.js, 4eddf801 | 26.6 | 21.0 | 18.9 | 20.9 | 87 | **0.86** |
+| Java, c03f4e22 | 62.7 | 57.4 | 20.0 | 67.4 | 208 | |
+| Java, 4eddf801 | 44.4 | 44.2 | 19.7 | 54.3 | 163 | **0.78** |
+
+**0.6 is still missed.** The [cushion](fresh-machines.md) is not in these figures. It clears up to 96 MB ahead for a start, which was not timed.
+
+- **The JVM now tidies up in the parent.** The checkpoint waits until 5.2 s after the compiler's last real work, which adds up to 4 s to a deploy. The periodic thread's 6 to 11 ms
+  are gone from this profile. Over a whole sale that thread still takes 10 ms a clone, as before.
+- **Our agent loaded classes in each clone,** for the reflection that renews a generator. It now looks those up in the parent. That was not measured by itself.
+- Jetty's timer thread still takes 7 ms in a clone, to set up `ForkJoinPool` for its first wait with no timeout. Doing that in the agent would read the pool's settings before a program can set them.
+
+**A small warden is worth less than we thought.** A program that ends at the warden's first line, in ms, in two runs of 100 on busy cores:
+
+| As it is | With its initialiser moved to the front | As a Go program of its own, 5 MB | `/bin/true` | `criu --version` |
+|---|---|---|---|---|
+| 11.4, 16.7 | 8.2, 7.6 | 5.7, 7.4 | 2.3, 2.0 | 8.6, 6.9 |
+
+So moving it would save about 5 ms, and needs a warden without `archive/tar`. A second program would save 7, and would have to be shipped. Neither was built, since Node.js needs 26 and Java 38.
+Only a restorer of our own has that much: CRIU takes 21 and 44, of which 7 are its own start.
+Page tables take about 19 ms with their end. Huge entries would only move that into the first requests, since the checkout writes all over its heap.

@@ -96,3 +96,46 @@ These are three seeds, where the targets ask for five. Not measured here: `step-
 cec62faa gives each request in Node.js an asynchronous context of its own. On another idle machine of 32 cores, Node.js at 1 then lost 0 and 0% (seeds 75101 and 75102), with a
 p99 of 30 and 15 ms, and 325 + 733 µs for a request in nodes and instances. That machine is the quicker, so this does not undo the miss above. Java's
 [first runs on a fresh machine](../decisions/receipts.md) lost 1.3 to 13.3%; here Node.js always ran before it.
+
+## With a cushion, and a larger young generation
+
+Three quiet machines of 32 cores, one for each build, so **these are not in turn.** A is 04995846. B adds the [cushion](../decisions/fresh-machines.md) and [Go's masks](../decisions/go-jumps.md#masks) (4eddf801), and C the young generation (814472f0).
+Every run is listed. Those marked ‡ ran under `perf`.
+
+| Run | Build | Seed | Lost, % | p99, ms | Cost ratio | Instances' µs for a request | Withheld by the host, % |
+|---|---|---|---|---|---|---|---|
+| Java at 1, the machine's first | A | 901‡ | **0.16** | 169 | 1.85 | 844 | 2.2 |
+| | B | 911‡ | 0 | 25 | 1.71 | 706 | 0.3 |
+| | C | 921‡ | 0 | 40 | 1.78 | 685 | 0.1 |
+| Java at 1, its second | A | 902‡ | 0 | 76 | 1.89 | 702 | 11 |
+| Node.js at 1 | A | 903‡ | **4.5** | 186 | 1.93 | 841 | 12 |
+| | B | 903‡, 913 | 0, 0 | 71, 63 | 1.79, 1.73 | 836, 843 | 5.5, 0.7 |
+| | C | 903‡, 923, 924 | 0, 0, 0 | 100, 33, 40 | 1.79, 1.77, 1.78 | 848, 767, 788 | 3.6, 0.1, 0.4 |
+| `step-16` in Go | A | 904‡ | **13.2** | 222 | 2.94 | 2,592 | 11 |
+| | B | 904‡, 914 | 0, 0 | 44, 43 | 1.99, 1.77 | 2,148, 2,195 | 1.0, 0.7 |
+| | C | 925 | 0.09 | 116 | 1.77 | 2,121 | 2.0 |
+| `step-16` in Node.js, default | A | 905‡ | 0 | 78 | 1.48 | 1,729 | 2.7 |
+| `step-16` in Java, default | A | 906‡ | 0 | 81 | 1.15 | 1,815 | 6.1 |
+
+**A's two bad runs came while the host withheld over a tenth of the cores, and no later run met such a host.** So the table does not show that B or C would survive one.
+Node.js then lost on the plateau with 28% of the cores idle: its 96 lanes were full, since every hand-over waited for a core that the host had taken.
+
+**V8 shrank each clone's young generation to 1 MB,** having found it idle, and never grew it back. A clone then collected 63 times in 2,000 requests, for 2 to 5 ms each, with its lane held.
+The preloaded library now sets a least size. At 8 MB there were 5 collections, and a clone held 26 MB more, so it is 4. In the sale the collector's main function fell from 5.5 s of CPU to 1.4.
+
+## Servers that we have not tuned for
+
+One clone beside the same server, warm, behind nginx with kept connections. Each has six quiet cores, with `wrk`. The build is C. Figures are two runs of 3 s in turn, and CPU is that of all six cores.
+
+| | One connection: p50, µs | | Eight: requests a second | | CPU, µs | |
+|---|---|---|---|---|---|---|
+| | nginx | forktree | nginx | forktree | nginx | forktree |
+| Next.js 16, a page | 661, 685 | 770, 722 | 1,533, 1,708 | 1,634, 1,736 | 848, 751 | 898, 850 |
+| Tomcat 10, a JSP | 199, 190 | 314, 258 | 18,776, 24,795 | 14,859, 15,693 | 162, 124 | 266, 264 |
+| the same, `FORKTREE_KEEP_ALIVE: on` | | 291, 293 | | 16,085, 15,970 | | 246, 258 |
+| Django, three workers | 561, 671 | 860, 1,000 | 6,331, 5,493 | 4,024, 3,375 | 646, 748 | 986, 1,234 |
+| Rails 6.1 under Puma | 890, 920 | 1,810, 2,980 | 869, 774 | 592, 433 | 1,449, 1,652 | 2,394, 3,240 |
+
+**Rails has the worst gap, and it is not fixed.** Puma sends no receipts, so each request has its own connection. On busy cores, nginx with such connections took 1.3 to 3.5 ms where forktree took 1.8 to 3.3, and kept ones 1.0 to 1.3.
+A kept connection stays with one of Puma's threads, and new ones go round all five. But that thread then waits up to 200 ms for it, while others queue: with eight connections nginx's p99 was 57 and 62 ms, and ours 33 and 43.
+Receipts for Puma would have to avoid that wait. With one thread forktree still answered only 500 to 570 a second, against 750 to 960 for nginx with new connections, so there may be a second cause.
