@@ -137,5 +137,6 @@ One clone beside the same server, warm, behind nginx with kept connections. Each
 | Rails 6.1 under Puma | 890, 920 | 1,810, 2,980 | 869, 774 | 592, 433 | 1,449, 1,652 | 2,394, 3,240 |
 
 **Rails has the worst gap, and it is not fixed.** Puma sends no receipts, so each request has its own connection. On busy cores, nginx with such connections took 1.3 to 3.5 ms where forktree took 1.8 to 3.3, and kept ones 1.0 to 1.3.
-A kept connection stays with one of Puma's threads, and new ones go round all five. But that thread then waits up to 200 ms for it, while others queue: with eight connections nginx's p99 was 57 and 62 ms, and ours 33 and 43.
-Receipts for Puma would have to avoid that wait. With one thread forktree still answered only 500 to 570 a second, against 750 to 960 for nginx with new connections, so there may be a second cause.
+A kept connection stays with one of Puma's threads, and new ones go round all five, which we guess is the cost. But that thread then waits up to 200 ms for it, while others queue: with eight connections nginx's p99 was 57 and 62 ms, and ours 33 and 43.
+Receipts for Puma would have to avoid that wait. With one thread forktree still answered only 500 to 570 a second, against 750 to 960 for nginx with new connections, on the same busy cores.
+We found no second cause in the clone: it makes 7% more objects for a request than behind nginx, collects as often, and takes next to no page faults.
