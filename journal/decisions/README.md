@@ -72,6 +72,7 @@ Read these first, in this order.
 - [surges](surges.md): copying on the first sign of a spike, before its size is known
 - [working-set](working-set.md): sending first what requests read, and when a lazy clone pays
 - [touched-memory](touched-memory.md): a reserve of touched memory for the next image
+- [fresh-machines](fresh-machines.md): why Java lost on a machine's first run, and touched memory for new clones
 - [overwriting](overwriting.md): one image in another's memory, and why the disk was no second tier. **Superseded** in that by [disk-cache](disk-cache.md)
 - [small-machines](small-machines.md): copying is short of CPU there, not of bandwidth
 - [stalls](stalls.md): busy parents that looked dead
