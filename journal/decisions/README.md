@@ -29,7 +29,7 @@ Read these first, in this order.
 - [one-deadline](one-deadline.md): how long a request or a call may wait under overload, and priority at a shared callee
 - [link-lag](link-lag.md): sending less over a slow link, and dropping what has expired on the way
 - [waking-a-chain](waking-a-chain.md): starting a quiet chain all at once, and why that is not enough
-- [cheap-calls](cheap-calls.md): a call in memory, which was removed, and what an instance with a queue gets done
+- [cheap-calls](cheap-calls.md): a call in memory, with HTTP and without, and what an instance with a queue gets done
 - [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by clone-contract-go: loops are no longer judged, and no timer fires early
 - [old-generation](old-generation.md): every Go instance collects garbage, and a clone leaves the snapshot's heap alone
 - [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded** by old-generation
@@ -80,6 +80,7 @@ Read these first, in this order.
 - [uneven-nodes](uneven-nodes.md): moving rights at a full quota
 - [next-request](next-request.md): handing an instance its next request early
 - [request-path](request-path.md): most of a request's cost was waking threads
+- [one-processor](one-processor.md): a request, a hop and a refusal beside nginx, and large bodies beside HAProxy
 - [waves](waves.md): nodes that share cores take turns to copy, which is what 0.1 did better
 - [rollout](rollout.md): a release under load
 - [refusals](refusals.md): requests refused with time to spare

@@ -14,6 +14,18 @@
 That is no clear gain, for 230 more lines, among them a second copy of the transport's rules for gzip, interim answers and long headers. The HTTP text is still written and parsed,
 and each call pays for a connection's account. To skip those, the gateway's admission would have to be parted from its HTTP parser. We estimate 40 µs from that.
 
+**A call with no HTTP was then built, and stays (06209f6f).** The request's fields fill an exchange as those of HTTP/2 do, and the answer's are gathered as they are. So admission is still written once.
+It runs on a kept goroutine, since a call that is given up must return before its callee has. The rules for gzip and long headers do have a second copy, of about 50 lines.
+
+| The same, on ten cores of a busier machine; one run each | Socket pair | No HTTP |
+|---|---|---|
+| Same node, 32 clients | 338 | 211 |
+| Same node, one client | 409 | 330 |
+| Another node, 32 clients | 496 | 291 |
+| Another node, one client | 1,000 | 760 |
+
+The second column also has the first two changes to [the governor](one-processor.md#processors), so the gain is not this one's alone. A call includes the callee's own request, which is 100 to 200 µs of each figure.
+
 **Hops.** A forwarded request copied and scanned the list of all connections, and now looks at its own peer's (e45cebd0). It is served on a goroutine that is kept (8b1ee52e).
 Starting goroutines and growing their stacks was under 2% of the profile, so that gain is too small to measure here.
 

@@ -19,6 +19,7 @@ The settings changed every 3 s within one run, in turn. Each figure is the mean 
 The second processor cost about 3% more CPU in all. The gain is clear on quiet cores, and within the noise on the large machine.
 
 **Chosen:** while under half the machine's cores are idle, a node takes a processor for each quarter of a core that it uses. With more idle, nothing changes.
+A crowd has [since](one-processor.md#processors) been told by the threads' own waits.
 
 **Not chosen yet:** the niceness was best or equal nearly everywhere, and is the next thing to try. It was measured only on a plateau. In a ramp it would also favour the node's copies and its Go instances,
 and [a heavier group for each node](cores.md) once did harm. With cgroups version 2 a node already has such weight; these machines have version 1. Short turns alone showed nothing.

@@ -78,7 +78,8 @@ one by one. A node's threads take 3.9 turns on a core for a request where they t
 
 ## Open
 
-- A 103 is still dropped. To be of use it must cross the hop between nodes before the answer, and a client that does not read it must not hold a lane.
+- A 103 is passed on only in HTTP/2, and dropped if the client's connection is behind, so that it holds no lane. Many clients in HTTP/1.1 would take it for the answer.
+- A body that is shorter than it says ends its connection in Node.js, by the agent. A server that keeps the connection open is waited for until `idle_timeout`.
 - Jetty 10 and later, Undertow and Netty send no receipts. Nor does a handler of the JDK's server that answers from another thread after it has returned.
 
 ## Wrong guesses
