@@ -158,6 +158,7 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s, stored on %s.\n%s\n%s\n",
 		published.Name, shortID(published.Snapshot), took.Seconds(), size, strings.Join(published.StoredOn, " and "),
 		describeStart(specOf(published)), describeLanes(fn, specOf(published)))
+	fmt.Fprint(cmd.OutOrStdout(), describePermits(specOf(published)))
 	printShare(cmd, published, false)
 	return nil
 }

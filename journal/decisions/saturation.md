@@ -71,5 +71,6 @@ where it stands in for [the rule on cores](cores.md): an earlier version took `o
 - Until requests take a tenth of the deadline, instances grow as before, and those that have started stay.
 - A backend that collapses is held at the limit's time, and not at its own best. A node with an instance may always run one request.
 - A Node.js handler that only computes still has a longer tail with eight lanes than with one. On modelled cores its p99 is 38 to 54 ms for 27 to 47, far below where a limit begins.
-  Counting the requests inside such an instance as its queue before its core is full changed nothing there.
+  Counting the requests inside such an instance as its queue, for routing and for forks, gave 37 to 54. Also charging each request the whole time that it takes alone gave 24 to 27, with a third instance.
+  That was not kept: the model's steps of 1 ms exaggerate the difference, no real run has checked it, and it could double the starts of a JVM that is compiling.
 - Pages that need no database share the limit with those that do. A new lead, or a new revision, begins with no limit.

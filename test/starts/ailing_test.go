@@ -106,7 +106,7 @@ func TestAnInstanceThatFailsIsReplaced(t *testing.T) {
 func TestInstancesThatGetNoConnectionGetNoRequests(t *testing.T) {
 	s := newAilingShop(t)
 	s.write(fmt.Sprintf("min: 3\nquota: 3\nconnection_limits: {%q: 1}", s.prices.Listener.Addr()))
-	s.run("deploy", s.dir)
+	s.says(s.run("deploy", s.dir), "could run 24 requests at once, and connection_limits allows 1 ")
 	s.run("scale", "shop", "3")
 	failed := 0
 	for turn := range 60 {
