@@ -86,6 +86,18 @@ Times HAProxy's CPU for the same request, on two cores, as the median of three. 
 Every upload went in pieces of 4 KiB, since it waited by filling the exchange's own buffer. A piece is now topped up with whatever has arrived, by reads that never wait. So a client that stalls still holds no large buffer.
 A large answer took two new buffers, which are now pooled. What is left of its gap is mostly the connection, and the monitor thread that connecting wakes.
 
+## Browsers
+
+A quarter of `hard/browsers-16`, with `--standby on`: four nodes, 3,000 requests a second, a quota of 24 and a heap of 150 MB. They shared ten cores with the generator, which took more than the nodes.
+
+| Lost, % (the cores' busy share) | Go | Go, before this page | Node.js, `--concurrency default` |
+|---|---|---|---|
+| Seed 11; other work had two of the cores in the first run | 1.1 (74%) | | 0.004 (74%) |
+| Seed 12, beside other work on all cores | 14.3 (90%), invalid | 15.6 (89%) | 51 (93%) |
+| Seed 13, likewise | 1.5 (82%) | 18.7 (91%) | |
+
+In the first run nearly all that was lost was answered late, at the busiest node.
+
 ## Tried or weighed, and not built
 
 - **Huge pages for the heap,** set from outside on a running node: 12% dearer than its twin before, and 6% cheaper after, in one noisy pair. The heap's 49 MB were then all resident, and to collapse them stalls the process just as load comes.
