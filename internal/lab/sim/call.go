@@ -53,7 +53,7 @@ func (l *lane) callEnded(call *buyer, r result) {
 	n.outside(func() { f.countAttempt(took, r) })
 	if r != answered {
 		l.outcome = callFailed
-	} else if l.job != nil {
+	} else if l.job != nil && !l.killed { // or the visit has ended, and may be another request's by now
 		l.job.callsEnded = append(l.job.callsEnded, n.now)
 	}
 	if call.adrift {
