@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 const (
@@ -14,7 +15,16 @@ const (
 	// nodePatience covers a TLS handshake across the world with a busy node.
 	nodePatience   = 2 * time.Second
 	fanOutPatience = 10 * time.Second
+
+	// Commands that wait for the fleet may have polledNodes asked in a second, after the first pollBurst.
+	polledNodes, pollBurst = 2000, 8000
 )
+
+// awaitPoll paces a question to every node that its caller will soon ask again. In a large
+// fleet it would otherwise be under way all the time, on a node that also serves buyers.
+func (s *Server) awaitPoll(ctx context.Context, members int) {
+	poll.Sleep(ctx, s.polls.ReserveN(time.Now(), min(members, pollBurst)).Delay())
+}
 
 // fanOut asks each member, and returns the answers in the members' order.
 func fanOut[T any](ctx context.Context, s *Server, members []catalog.Member, ask func(context.Context, apiv1.NodeServiceClient) (T, error)) ([]T, []*apiv1.Unreachable) {

@@ -17,6 +17,7 @@ import (
 
 // Revisions implements ReleaseService.
 func (s *Server) Revisions(ctx context.Context, request *apiv1.RevisionsRequest) (*apiv1.RevisionsResponse, error) {
+	s.awaitPoll(ctx, len(s.config.Catalog.View().Members))
 	view, catalogError, err := s.currentViewWith(ctx, request.Function)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/forktree/forktree/internal/control/access"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
@@ -77,6 +78,7 @@ type Server struct {
 	directs turnstile
 	uploads uploads
 	sweeper sweeper
+	polls   *rate.Limiter // see awaitPoll
 	digest  digest
 
 	generators rehearsal.Generators
@@ -90,7 +92,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, started: time.Now(), guard: newGuard(config.Token), keyring: &catalogKeyring{config: &config},
 		deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts),
-		directs: make(turnstile, maxDirectRequests),
+		directs: make(turnstile, maxDirectRequests), polls: rate.NewLimiter(polledNodes, pollBurst),
 	}
 	s.guard.named, s.guard.refused = s.keyring, s.recordStrangers()
 	s.audit = audit.NewLog(audit.Config{
