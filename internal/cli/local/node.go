@@ -102,6 +102,8 @@ func (n *Node) Restart() error {
 // WaitReady returns once the node answers and knows all the others. It fails
 // at once, with the end of the log, if the node exits.
 func (n *Node) WaitReady(ctx context.Context) error {
+	// Each answer lists all members, and all nodes may be asked at once, on the cores that they need to start.
+	pause := max(25*time.Millisecond, time.Duration(len(n.cluster.Nodes))*2*time.Millisecond)
 	for api := n.Client(); ; {
 		attempt, cancel := context.WithTimeout(ctx, 2*time.Second)
 		response, err := api.Members(attempt, &apiv1.MembersRequest{})
@@ -112,7 +114,7 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		if !n.Running() {
 			return fmt.Errorf("node %s exited; its log ends:\n%s", n.Name, n.LogTail(15))
 		}
-		if !poll.Sleep(ctx, 25*time.Millisecond) {
+		if !poll.Sleep(ctx, pause) {
 			return fmt.Errorf("node %s did not become ready: %w; its log ends:\n%s", n.Name, ctx.Err(), n.LogTail(15))
 		}
 	}
