@@ -4,7 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,7 +18,8 @@ import (
 var siteRest = flag.Duration("site.rest", 25*time.Second, "how long a large site rests before its sockets are counted again")
 
 // BenchmarkLargeSite starts one site of -idle.nodes together. It reports how long that takes, the sockets that stay open,
-// and what each role costs while every node has three requests a second, which leaves it no quiet spell.
+// and what each role costs while every node has three requests a second, which leaves it no quiet spell. Then each has
+// so few that every one wakes it, as every start does in a ramp. Last, it compares a buyer's wait at the planner with that at a member.
 func BenchmarkLargeSite(b *testing.B) {
 	config := local.Config{Binary: *idleBinary, Sites: []int{*idleNodes}, Args: []string{"--reserve-mb=0", "--waiting=0"}}
 	if config.Binary == "" {
@@ -49,6 +52,35 @@ func BenchmarkLargeSite(b *testing.B) {
 	if *idleProfiles != "" {
 		profileRoles(b, cluster, steady)
 	}
+	measureRoles(b, cluster, "waking", func() {
+		buyers.offer(6*time.Second, func(time.Duration) float64 { return 1.5 * float64(len(cluster.Nodes)) })
+	})
+
+	var all sync.WaitGroup
+	all.Go(steady)
+	planner, member := slowestPercent(b, buyers, 0, &all), slowestPercent(b, buyers, len(cluster.Nodes)/2, &all)
+	all.Wait()
+	b.ReportMetric(planner.Seconds()*1e3, "planner-p99-ms")
+	b.ReportMetric(member.Seconds()*1e3, "member-p99-ms")
+}
+
+// slowestPercent times a thousand requests at one node. The result is there once the group has ended.
+func slowestPercent(b *testing.B, buyers *buyers, node int, group *sync.WaitGroup) *time.Duration {
+	p99 := new(time.Duration)
+	group.Go(func() {
+		times := make([]time.Duration, 1000)
+		for i := range times {
+			time.Sleep(3 * time.Millisecond)
+			began := time.Now()
+			if !buyers.buy(node, "busy") {
+				b.Errorf("node %d failed a request", node)
+			}
+			times[i] = time.Since(began)
+		}
+		slices.Sort(times)
+		*p99 = times[len(times)*99/100]
+	})
+	return p99
 }
 
 func socketsEach(cluster *local.Cluster) float64 {

@@ -97,8 +97,9 @@ type Costs struct {
 	MaxWindow     float64       `yaml:"max_window"`
 	NoteBytes     float64       `yaml:"note_bytes"` // around a planning message: the headers of mesh, TLS and TCP
 	NoteCPU       time.Duration `yaml:"note_cpu"`   // at each end
-	// EntryCPU is added by each function that a message is about. It includes the decisions that go with it.
-	EntryCPU time.Duration `yaml:"entry_cpu"`
+	// EntryCPU is added by each function that a message is about, and DecisionCPU by each that a step plans for one node or site.
+	EntryCPU    time.Duration `yaml:"entry_cpu"`
+	DecisionCPU time.Duration `yaml:"decision_cpu"`
 
 	// Links that were measured on a real fleet replace the scenario's. Zero and
 	// empty keep those. SiteRTTs has a row and a column for each site.
@@ -175,7 +176,7 @@ func FleetCosts() Costs {
 		SendMB: 763 * us, ReceiveMB: 1287 * us, UnpackMB: 315 * us, FillMB: 1145 * us, FetchThreads: 8,
 		HotChunks: 60, Fault: 260 * us,
 		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6,
-		NoteBytes: 100, NoteCPU: 30 * us, EntryCPU: 7 * us,
+		NoteBytes: 100, NoteCPU: 30 * us, EntryCPU: 2 * us, DecisionCPU: 8 * us,
 		LedgerSync: 2 * ms, LedgerTurn: 200 * us, Election: 1500 * ms,
 		Restart: 500 * ms, PublishMB: 7 * ms, StoreMB: 2 * ms, PatchMB: 3 * ms / 2, PatchShare: 0.01,
 	}

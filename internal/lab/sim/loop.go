@@ -134,7 +134,7 @@ func (n *node) endTurn(actions agent.Actions) {
 		n.outbox = append(n.outbox, letter{envelope.To, n.codec.Encode(envelope.To, envelope.Message)})
 		n.work += n.Costs.noteCPU(envelope.Message)
 	}
-	n.chargeTurn(n.work)
+	n.chargeTurn(n.work + time.Duration(actions.Decisions)*n.Costs.DecisionCPU)
 	if letters := n.outbox; len(letters) > 0 {
 		n.inSite(n.busyUntil, taskFunc(func() { n.send(actions.Send, letters) }))
 	}

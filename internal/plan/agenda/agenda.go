@@ -119,6 +119,9 @@ func (a *Agenda) Crowded() bool { return a.Round() > tuning.IdlePeriod }
 // Urgent returns the functions that are in every step, in their order.
 func (a *Agenda) Urgent(now time.Duration) []*plan.Function { return a.functions(a.urgent(now)) }
 
+// Load is how many those are.
+func (a *Agenda) Load(now time.Duration) int { return len(a.urgent(now)) }
+
 func (a *Agenda) urgent(now time.Duration) (indexes []int) {
 	a.woken = slices.DeleteFunc(a.woken, func(i int) bool { return now >= a.items[i].awakeUntil })
 	indexes = slices.Clone(a.woken)

@@ -24,6 +24,8 @@ type Actions struct {
 	Events []event.Event
 	// TestSpeed names the nodes to run a speed test with. Give the result to Agent.Tested.
 	TestSpeed []string
+	// Decisions counts those that the planner or the lead has made, one for each function of each node or site.
+	Decisions int
 }
 
 // An Envelope is a message and its recipient.
@@ -73,10 +75,14 @@ func (a *Agent) SetFleet(fleet *plan.Fleet) {
 	site := fleet.SiteOf(a.self)
 	a.fleet, a.site = fleet, site
 	a.member.uplink.setCandidates(fleet.Nodes(site), fleet.Nodes(site))
-	a.member.uplink.SetCrowd(len(fleet.Nodes(site)))
+	a.countCrowd()
 	if a.planner != nil {
 		a.planner.uplink.setCandidates(fleet.Leads(), fleet.Relays())
 	}
+}
+
+func (a *Agent) countCrowd() {
+	a.member.uplink.SetCrowd(len(a.fleet.Nodes(a.site)), len(a.functions) == 0)
 }
 
 // SetFunctions replaces the deployed functions. Their order must be stable.
@@ -87,6 +93,7 @@ func (a *Agent) SetFunctions(functions []*plan.Function) {
 	for _, fn := range functions {
 		a.byName[fn.Name] = fn
 	}
+	a.countCrowd()
 	a.member.agenda.SetFunctions(functions)
 	if a.planner != nil {
 		a.planner.agenda.SetFunctions(functions)
@@ -394,18 +401,6 @@ func (a *Agent) send(now time.Duration, to string, m *plan.Message, via ...strin
 }
 
 func (a *Agent) log(events []event.Event) { a.out.Events = append(a.out.Events, events...) }
-
-// A schedule says when a role next runs.
-type schedule struct {
-	last, due time.Duration
-}
-
-func (s *schedule) ran(now, period time.Duration) { s.last, s.due = now, now+period }
-
-// within brings the next run forward to the given time after the last one.
-func (s *schedule) within(now, period time.Duration) { s.due = min(s.due, max(now, s.last+period)) }
-
-func (s *schedule) hurry(now time.Duration) { s.within(now, tuning.MinGap) }
 
 func btoi(b bool) int {
 	if b {

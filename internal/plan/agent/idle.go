@@ -172,6 +172,7 @@ func (p *planner) decide(in site.Input, live []*nodeState) site.Output {
 		n.Report.Functions = entriesOf(in.Functions, &n.reports, n.Report.Functions[:0])
 	}
 	out := p.decisions.Step(in)
+	p.out.Decisions += len(in.Functions) * len(live)
 	for _, function := range out.Changed {
 		p.agenda.Changed(function)
 	}

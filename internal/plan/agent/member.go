@@ -38,16 +38,17 @@ func (m *reporter) wake(now time.Duration) {
 
 func (m *reporter) stir(now time.Duration) {
 	m.alertUntil = now + tuning.StaysAlert
-	m.within(now, tuning.SitePeriod)
+	m.within(now, max(tuning.SitePeriod, m.tempo.messages/3))
 }
 
 func (m *reporter) report(now time.Duration, seen plan.Observation) {
 	out := m.decisions.Step(m.view(now), seen)
 	period := tuning.IdlePeriod
-	if now < m.alertUntil {
-		period = tuning.SitePeriod
+	m.tempo = siteTempo(len(m.fleet.Nodes(m.site)), m.agenda.Load(now))
+	if out.Surging || now < m.alertUntil {
+		period = m.tempo.messages
 	} else if out.Busy {
-		period = m.steadyPeriod()
+		period = m.tempo.steady
 	}
 	m.ran(now, period)
 	m.out.TestSpeed = append(m.out.TestSpeed, out.TestSpeed...)

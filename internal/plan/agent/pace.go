@@ -7,15 +7,6 @@ import (
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-// A message costs a planner more than all that it says, so in a large site those that bring nothing but
-// drift are rarer. A node that has lately changed keeps the usual period, and news goes at once.
-
-// steadyPeriod is that of the messages from and to a node which has traffic, and no change.
-func (a *Agent) steadyPeriod() time.Duration {
-	multiple := 1 + (len(a.fleet.Nodes(a.site))-1)/tuning.NodesAPeriod
-	return min(time.Duration(multiple)*tuning.SitePeriod, tuning.LongestSteadyPeriod)
-}
-
 // A pace is what a planner last sent one node.
 type pace struct {
 	sent []plan.Order  // of that step
@@ -24,7 +15,7 @@ type pace struct {
 
 // sendOrders sends a node the orders that are queued for it, unless they can wait for the next step, which is a period away.
 func (p *planner) sendOrders(now, period time.Duration, n *nodeState, decided []plan.Order) {
-	steady := min(p.steadyPeriod(), n.Report.Next)
+	steady := min(p.tempo.steady, n.Report.Next)
 	if n.Report.HoldStamp == p.holds.stamp && steady > tuning.SitePeriod && now+period <= n.pace.due && !bringNews(decided, n.pace.sent) {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestALargeSiteSendsFewerMessagesWhileNothingChanges(t *testing.T) {
-	for _, c := range []struct{ nodes, perSecond int }{{20, 40}, {136, 14}} {
+	for _, c := range []struct{ nodes, perSecond int }{{20, 40}, {136, 5}} {
 		w := newBusyFleet(1, c.nodes, 1)
 		for _, n := range w.nodes {
 			n.rate = 10
@@ -50,6 +50,34 @@ func TestNewsReachesASteadyNodeAtOnce(t *testing.T) {
 		}
 		if heard == 0 {
 			t.Errorf("%d steps on, a changed order waited", offset)
+		}
+	}
+}
+
+// A planner that went by other figures between reports would move rights to and fro.
+func TestHeatIsAsNewAsItsNodesLastReport(t *testing.T) {
+	w := newBusyFleet(1, 136, 1)
+	w.run(t, settleTime)
+	p := w.nodes[0].planner
+	for _, n := range p.live {
+		if n.HeatAt < p.last {
+			t.Fatalf("at the step of %v, the heat of %s counted as of %v", p.last, n.Name, n.HeatAt)
+		}
+	}
+}
+
+func TestNoNodeOfALargeFleetIsTheWitnessOfManySites(t *testing.T) {
+	w := newBusyFleet(160, 1, 8)
+	w.run(t, settleTime)
+	sites := map[string]int{}
+	for _, n := range w.nodes {
+		for _, witness := range n.planner.chooseWitnesses() {
+			sites[witness]++
+		}
+	}
+	for _, n := range w.nodes {
+		if got := sites[n.self]; got > tuning.Witnesses+1 || got == 0 && !n.Leads() {
+			t.Errorf("%s is the witness of %d sites", n.self, got)
 		}
 	}
 }

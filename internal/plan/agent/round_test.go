@@ -54,6 +54,8 @@ type busyTurn struct {
 
 type roundCost struct {
 	sent, received int // bytes
+	messages       int // both ways
+	decisions      int
 	codec, agent   time.Duration
 }
 
@@ -195,6 +197,7 @@ func (n *busyNode) take(t testing.TB, turn *busyTurn, named bool, observe func()
 		sent, n.cost.sent = append(sent, busyLetter{envelope.To, payload}), n.cost.sent+len(payload)
 	}
 	charge(&n.cost.codec)
+	n.cost.messages, n.cost.decisions = n.cost.messages+len(turn.letters)+len(sent), n.cost.decisions+actions.Decisions
 	return sent, actions.Orders
 }
 
@@ -231,6 +234,62 @@ func TestARoundsBytesAreBounded(t *testing.T) {
 	}
 }
 
+// In a ramp every node keeps changing. The bounds are on counts, which tuning's costs turn into a share of a core.
+func TestPlanningKeepsToAShareOfACoreWhileEveryNodeChanges(t *testing.T) {
+	for _, c := range []struct {
+		sites, nodes, functions int
+		share                   float64
+	}{{1, 20, 8, 0.2}, {1, 136, 1, 0.2}, {1, 136, 6, 0.35}, {200, 1, 4, 0.5}} {
+		w := newBusyFleet(c.sites, c.nodes, c.functions)
+		n, _ := w.busiest()
+		w.run(t, settleTime)
+		const changeEvery, changes = 300 * time.Millisecond, 2
+		for range changes {
+			for _, member := range w.nodes {
+				member.Stir(w.now)
+			}
+			w.run(t, changeEvery)
+		}
+		each := tuning.MessageCost + time.Duration(c.functions)*tuning.EntryCost
+		cost := time.Duration(n.cost.messages)*each + time.Duration(n.cost.decisions)*tuning.DecisionCost
+		if share := float64(cost) / float64(changes*changeEvery); share > c.share || n.cost.decisions == 0 {
+			t.Errorf("%+v: %d messages and %d decisions take %.2f of a core", c, n.cost.messages, n.cost.decisions, share)
+		}
+	}
+}
+
+// The bounds are on the allocations for each function of each node or site, with the codec's.
+func TestARoundsAllocationsAreBounded(t *testing.T) {
+	for _, c := range []struct {
+		sites, nodes, functions int
+		most                    float64
+	}{{1, 20, 8, 15}, {1, 136, 1, 20}, {40, 1, 8, 20}} {
+		w := newBusyFleet(c.sites, c.nodes, c.functions)
+		n, _ := w.busiest()
+		name, turns, decisions := n.self, w.record(t, n, settleTime), 0
+		allocations := testing.AllocsPerRun(1, func() { decisions = w.replay(t, name, turns).decisions })
+		if each := allocations / float64(decisions); each > c.most {
+			t.Errorf("%+v: each decision took %.1f allocations", c, each)
+		}
+	}
+}
+
+// record plays the fleet from its start, and returns one node's turns.
+func (w *busyFleet) record(t testing.TB, n *busyNode, duration time.Duration) []busyTurn {
+	n.turns = []busyTurn{}
+	w.run(t, duration)
+	return n.turns
+}
+
+// replay has a new node of that name take the same turns.
+func (w *busyFleet) replay(t testing.TB, name string, turns []busyTurn) roundCost {
+	n := w.newNode(name)
+	for i := range turns {
+		n.take(t, &turns[i], w.named, func() plan.Observation { return turns[i].seen })
+	}
+	return n.cost
+}
+
 // BenchmarkRound gives what one period costs a site's planner, or the lead, without the network's share. It plays the whole
 // fleet once, and then times that node's turns alone. With "named" all messages go as between nodes of different versions.
 func BenchmarkRound(b *testing.B) {
@@ -250,17 +309,12 @@ func BenchmarkRound(b *testing.B) {
 func benchmarkRound(b *testing.B, w *busyFleet) {
 	const measured = time.Second
 	n, period := w.busiest()
-	n.turns = []busyTurn{}
-	w.run(b, settleTime+measured)
-	name, turns := n.self, n.turns
+	name, turns := n.self, w.record(b, n, settleTime+measured)
 	w.nodes, w.byName = nil, nil
 	runtime.GC()
 	var codec, agent time.Duration
 	for b.Loop() {
-		n = w.newNode(name)
-		for i := range turns {
-			n.take(b, &turns[i], w.named, func() plan.Observation { return turns[i].seen })
-		}
+		n.cost = w.replay(b, name, turns)
 		codec, agent = codec+n.cost.codec, agent+n.cost.agent
 	}
 	rounds := float64(measured / period)
@@ -269,5 +323,7 @@ func benchmarkRound(b *testing.B, w *busyFleet) {
 	b.ReportMetric(float64(n.cost.received)/rounds, "B-received")
 	b.ReportMetric(codec.Seconds()*1e3/rounds/float64(b.N), "ms-codec")
 	b.ReportMetric(agent.Seconds()*1e3/rounds/float64(b.N), "ms-agent")
+	b.ReportMetric(float64(n.cost.messages)/measured.Seconds(), "messages/s")
+	b.ReportMetric(float64(n.cost.decisions)/measured.Seconds(), "decisions/s")
 	b.ReportMetric(100*(codec+agent).Seconds()/measured.Seconds()/float64(b.N), "%core")
 }

@@ -50,14 +50,16 @@ func (p *planner) testify(now time.Duration, events []event.Event) {
 	}
 }
 
-// chooseWitnesses takes the lead first, and then one node of each next site that answers.
+// chooseWitnesses takes the lead first, unless that has too much to do already, and then one node of each site that
+// follows this one and answers. So no planner is the witness of more than a few.
 func (p *planner) chooseWitnesses() (nodes []string) {
-	lead := p.uplink.Leader()
-	if p.fleet.SiteOf(lead) != p.site {
+	lead, sites := p.uplink.Leader(), p.fleet.Sites()
+	if p.fleet.SiteOf(lead) != p.site && p.reporting.tempo.messages <= tuning.FleetPeriod {
 		nodes = append(nodes, lead)
 	}
-	for _, site := range p.fleet.Sites() {
-		if len(nodes) < tuning.Witnesses && site != p.site && site != p.fleet.SiteOf(lead) && !slices.Contains(p.distances.unreachable, site) {
+	own := slices.Index(sites, p.site)
+	for _, site := range slices.Concat(sites[own+1:], sites[:own]) {
+		if len(nodes) < tuning.Witnesses && site != p.fleet.SiteOf(lead) && !slices.Contains(p.distances.unreachable, site) {
 			nodes = append(nodes, p.distances.contact(site))
 		}
 	}

@@ -12,16 +12,25 @@ const (
 	fewFollowers, waitEach = firstWidth * widening, 10 * time.Millisecond
 	// longestFirstWait is what a restart costs if the first candidate is gone.
 	longestFirstWait = 1500 * time.Millisecond
+	// While there is nothing to lead, that wait costs nothing, and is atLeisure times as long.
+	atLeisure = 10
 )
 
 type crowd struct {
 	size      int
+	idle      bool
 	started   bool
 	startedAt time.Duration
 }
 
-// SetCrowd says how many follow the same list. It is only for those whom a new leader calls on unasked.
-func (f *Follower) SetCrowd(size int) { f.crowd.size = size }
+// SetCrowd says how many follow the same list, and whether they have nothing to be led in.
+// It is only for those whom a new leader calls on unasked.
+func (f *Follower) SetCrowd(size int, idle bool) {
+	if f.crowd.idle && !idle && !f.Searching() {
+		f.roundAt = min(f.roundAt, max(f.overdueAt, f.crowd.startedAt+longestFirstWait))
+	}
+	f.crowd.size, f.crowd.idle = size, idle
+}
 
 // wait is the extra time for the given number of the crowd.
 func (c *crowd) wait(followers int) time.Duration {
@@ -33,5 +42,9 @@ func (c *crowd) firstWait(now time.Duration) time.Duration {
 	if !c.started {
 		c.started, c.startedAt = true, now
 	}
-	return max(0, c.startedAt+min(2*c.wait(c.size), longestFirstWait)-now)
+	wait := min(2*c.wait(c.size), longestFirstWait)
+	if c.idle {
+		wait *= atLeisure
+	}
+	return max(0, c.startedAt+wait-now)
 }

@@ -35,6 +35,7 @@ type Follower struct {
 	candidates []string
 	current    int
 	roundAt    time.Duration // of the next round, unless the leader is heard; 0 until the first Advance
+	overdueAt  time.Duration // what that would be outside a crowd
 	search     search
 	retryAt    time.Duration
 	retried    int // the rank that is next to be probed again
@@ -153,7 +154,8 @@ func (f *Follower) nextRound(now time.Duration) (leader, successors []string) {
 }
 
 func (f *Follower) expect(now, next time.Duration) {
-	f.roundAt, f.search = now+max(next, f.crowd.firstWait(now))+f.stretched(now, f.slack)/rounds, search{}
+	f.overdueAt = now + next + f.stretched(now, f.slack)/rounds
+	f.roundAt, f.search = f.overdueAt+max(0, f.crowd.firstWait(now)-next), search{}
 }
 
 // Heard takes a candidate's message, which promises another within next. It

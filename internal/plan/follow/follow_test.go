@@ -86,3 +86,24 @@ func TestLeaderThatKeepsComingLateIsWaitedForLonger(t *testing.T) {
 		t.Error("after a calm spell its death is noticed late")
 	}
 }
+
+func TestANewCrowdWaitsLongerOnlyWhileThereIsNothingToLead(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		f, now := New(150*ms), time.Duration(0)
+		f.SetCandidates([]string{"first", "second", "self"})
+		f.SetCrowd(400, true)
+		if probes := pass(f, &now, 5*time.Second); probes > 0 {
+			t.Errorf("with nothing to lead, %d probes were sent", probes)
+		}
+		if heard {
+			f.Heard(now, "first", 500*ms)
+		}
+		f.SetCrowd(400, false)
+		if probes := pass(f, &now, 400*ms, "second"); (probes == 0) != heard {
+			t.Errorf("a leader that was heard (%t) drew %d probes", heard, probes)
+		}
+		if pass(f, &now, 500*ms, "second"); f.Leader() != "second" {
+			t.Errorf("the leader is still %s", f.Leader())
+		}
+	}
+}

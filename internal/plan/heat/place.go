@@ -64,8 +64,12 @@ type Supply struct{ byTime []Prediction }
 
 // Add counts on one more node.
 func (s *Supply) Add(p Prediction) {
-	at, _ := slices.BinarySearchFunc(s.byTime, p.Serves, func(p Prediction, t time.Duration) int { return cmp.Compare(p.Serves, t) })
-	s.byTime = slices.Insert(s.byTime, at, p)
+	at, found := slices.BinarySearchFunc(s.byTime, p.Serves, func(p Prediction, t time.Duration) int { return cmp.Compare(p.Serves, t) })
+	if found { // most serve already
+		s.byTime[at].Room += p.Room
+	} else {
+		s.byTime = slices.Insert(s.byTime, at, p)
+	}
 }
 
 // Reaches returns when there will be room for so many instances, if ever.

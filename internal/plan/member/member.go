@@ -59,6 +59,7 @@ func (p *Planner) Typical() heat.Report {
 type Output struct {
 	Report    *plan.Report // with no Beat
 	Busy      bool         // there is traffic or change, so it should report again soon
+	Surging   bool         // and some function's is rising steeply
 	TestSpeed []string     // nodes to run a speed test with, if any
 }
 
@@ -67,7 +68,7 @@ func (p *Planner) Step(v plan.View, seen plan.Observation) Output {
 	now := v.Now
 	report := &plan.Report{StandbyBytes: seen.StandbyBytes, CacheBytes: seen.CacheBytes}
 	report.Functions = make([]plan.NodeReport, len(seen.Functions))
-	busy := false
+	busy, surging := false, false
 	for i, local := range seen.Functions {
 		f := p.state(local.Function)
 		r := plan.NodeReport{
@@ -87,13 +88,14 @@ func (p *Planner) Step(v plan.View, seen plan.Observation) Output {
 		}
 		report.Functions[i] = r
 		busy = busy || r.Active() || r.Live != r.Ready
+		surging = surging || r.Entry.Surging()
 	}
 	if seen.Heat != nil {
 		measured := *seen.Heat
 		p.meter.Fill(&measured)
 		p.lastHeat, report.Heat = measured, &measured
 	}
-	return Output{Report: report, Busy: busy, TestSpeed: p.testSpeed(v, report.Functions)}
+	return Output{Report: report, Busy: busy, Surging: surging, TestSpeed: p.testSpeed(v, report.Functions)}
 }
 
 // followCopy returns how long an arriving image will still take, or 0.

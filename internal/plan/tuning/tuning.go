@@ -229,8 +229,12 @@ const (
 	SitePeriod  = 25 * time.Millisecond
 	FleetPeriod = 50 * time.Millisecond
 	IdlePeriod  = 500 * time.Millisecond
-	// While a node's traffic changes nothing, its messages are a SitePeriod further apart for each NodesAPeriod of its site.
-	NodesAPeriod, LongestSteadyPeriod = 48, 4 * SitePeriod
+	// A planner's processor time for a message, for each function in that, and for deciding on one function of one node or site.
+	MessageCost, EntryCost, DecisionCost = 30 * time.Microsecond, 2 * time.Microsecond, 8 * time.Microsecond
+	// Those periods grow, up to LongestPeriod, as far as keeps a site's planner to these shares of a core, and the lead to
+	// LeadShare for both. journal/decisions/planning-tempo.md has the evidence.
+	MessagesShare, DecisionsShare, LeadShare = 0.09, 0.16, 0.3
+	LongestPeriod                            = 200 * time.Millisecond
 	// StaysAlert is how long a node keeps reporting often after a change.
 	StaysAlert = time.Second
 	// MinGap keeps a run of urgent events from becoming a run of messages.

@@ -55,6 +55,7 @@ func newPlanner(a *Agent, now time.Duration) *planner {
 		testimony: testimony{witnesses: map[string]time.Duration{}},
 		distances: distances{Agent: a, known: map[string]time.Duration{}, contacts: map[string]string{}, unanswered: map[string]int{}},
 	}
+	p.tempo = siteTempo(len(a.fleet.Nodes(a.site)), 0)
 	p.uplink.setCandidates(a.fleet.Leads(), a.fleet.Relays())
 	p.agenda.SetFunctions(a.functions)
 	for _, fn := range a.functions {
@@ -88,7 +89,7 @@ func (p *planner) hearReport(now time.Duration, from sender, report *plan.Report
 	if report.Heat != nil {
 		n.Heat, n.HeatAt = *report.Heat, now
 	}
-	p.within(now, report.Next)
+	p.within(now, p.tempo.stepsFor(report.Next))
 }
 
 func (p *planner) hearPlan(now time.Duration, from sender, message *plan.Plan) {
@@ -101,7 +102,7 @@ func (p *planner) hearPlan(now time.Duration, from sender, message *plan.Plan) {
 		if pressing, changed := p.decisions.HearPlan(next); pressing {
 			p.hurry(now)
 		} else if changed {
-			p.within(now, tuning.SitePeriod)
+			p.within(now, p.tempo.steps)
 		}
 	}
 }
@@ -129,34 +130,19 @@ func (p *planner) greetLead(now time.Duration) {
 }
 
 func (p *planner) step(now time.Duration) {
-	if p.last > 0 && now > p.due+p.late.grace()+tuning.SiteSlack/2 {
-		p.since = now // this node was held up, so its members only seem to be silent
-	}
-	if p.last > 0 && now > p.due+p.late.rest()+tuning.IdlePeriod {
-		p.doubtUntil = now + tuning.IdlePeriod + tuning.SiteSlack
-	}
-	period := tuning.IdlePeriod
-	var live []*nodeState
-	for _, name := range p.fleet.Nodes(p.site) {
-		n := p.nodes[name]
-		switch {
-		case n != nil && n.Report != nil && now <= n.heardAt+p.overdueAfter(n.Report.Beat)+tuning.SiteSlack:
-			live = append(live, n)
-			period = min(period, n.Report.Next)
-		case now < p.since+p.late.grace()+tuning.PlannerWarmUp && !p.lag.behind(now):
-			// Call back those that have gone over to a stand-in.
-			p.send(now, name, &plan.Message{Orders: &plan.Orders{Beat: plan.Beat{Next: tuning.SitePeriod, Grace: p.late.grace()}}})
-		}
-	}
-	warm := len(live) == len(p.fleet.Nodes(p.site)) || now >= p.since+p.late.grace()+tuning.PlannerWarmUp
+	p.noteStall(now)
+	functions := p.agenda.Load(now)
+	p.tempo, p.reporting.tempo = siteTempo(len(p.fleet.Nodes(p.site)), functions), fleetTempo(len(p.fleet.Sites()), functions)
+	live, period := p.callRoll(now)
+	warm := len(live) == len(p.fleet.Nodes(p.site)) || !p.warmingUp(now)
 	if !warm {
 		period = tuning.SitePeriod
 	}
 	p.ran(now, period)
 
-	// A planner that goes idle reports first. The lead expects it sooner than its next step, and would give the site up.
-	reports := warm && (now+tuning.MinGap >= p.reporting.due || period > p.reporting.due-p.reporting.last && p.reporting.last > 0)
-	in := site.Input{View: p.view(now), Since: p.since, Draining: p.draining, Doubtful: now < p.doubtUntil, Summarize: reports}
+	in := site.Input{
+		View: p.view(now), Since: p.since, Draining: p.draining, Doubtful: now < p.doubtUntil, Summarize: warm && p.reportIsDue(now, period),
+	}
 	readings := make([]weight.Reading, len(live))
 	for i, n := range live {
 		in.Nodes, readings[i] = append(in.Nodes, &n.Node), n.Heat.Weight
@@ -176,7 +162,8 @@ func (p *planner) step(now time.Duration) {
 	p.distances.probe(now)
 	p.distances.check(now, out.Spill)
 	if in.Summarize {
-		p.reportToLead(now, max(period, tuning.FleetPeriod), len(live))
+		steps := (p.reporting.tempo.messages + period - 1) / period // until the next report
+		p.reportToLead(now, steps*period, len(live))
 		if p.agenda.Backlog(now) && !in.Doubtful {
 			p.within(now, tuning.FleetPeriod)
 			p.reporting.within(now, tuning.FleetPeriod)
@@ -184,6 +171,48 @@ func (p *planner) step(now time.Duration) {
 	} else if warm && len(p.functions) > tuning.FewIdle && p.due > p.reporting.due+tuning.FleetSlack/2 {
 		p.due = p.reporting.due + tuning.FleetSlack/2 // or steps for idle functions would put the report off too long
 	}
+}
+
+// noteStall allows for this node having been held up, so that its members only seem to be silent.
+func (p *planner) noteStall(now time.Duration) {
+	if p.overdue(now, p.late.grace()+tuning.SiteSlack/2) {
+		p.since = now
+	}
+	if p.overdue(now, p.late.rest()+tuning.IdlePeriod) {
+		p.doubtUntil = now + tuning.IdlePeriod + tuning.SiteSlack
+	}
+}
+
+// warmingUp says that some nodes may have yet to find this planner.
+func (p *planner) warmingUp(now time.Duration) bool {
+	return now < p.since+p.late.grace()+tuning.PlannerWarmUp
+}
+
+// callRoll returns the nodes that are reporting, and the period that the busiest of them calls for.
+// While it warms up, it calls back those that have gone over to a stand-in.
+func (p *planner) callRoll(now time.Duration) (live []*nodeState, period time.Duration) {
+	period = tuning.IdlePeriod
+	ownRank := p.fleet.Rank(p.self)
+	for rank, name := range p.fleet.Nodes(p.site) {
+		n := p.nodes[name]
+		switch {
+		case n != nil && n.Report != nil && now <= n.heardAt+p.overdueAfter(n.Report.Beat)+tuning.SiteSlack:
+			live, period = append(live, n), min(period, p.tempo.stepsFor(n.Report.Next))
+			if n.Report.Heat != nil { // it is as new as all else that the node has said, however seldom that reports
+				n.HeatAt = now
+			}
+		case rank < ownRank: // it would never follow this one
+		case p.warmingUp(now) && !p.lag.behind(now):
+			p.send(now, name, &plan.Message{Orders: &plan.Orders{Beat: plan.Beat{Next: tuning.SitePeriod, Grace: p.late.grace()}}})
+		}
+	}
+	return live, period
+}
+
+// reportIsDue is also true of a planner that goes idle. The lead expects it sooner than its next step, and would give the site up.
+func (p *planner) reportIsDue(now, period time.Duration) bool {
+	r := &p.reporting
+	return now+tuning.MinGap >= r.due || r.last > 0 && period > r.due-r.last
 }
 
 func (p *planner) reportToLead(now, period time.Duration, nodes int) {

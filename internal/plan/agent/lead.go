@@ -65,7 +65,7 @@ func (l *lead) hearReport(now time.Duration, from sender, site string, report *p
 		l.planners = slices.Insert(l.planners, at, p)
 	}
 	if p.Report == nil || report.Next < p.Report.Next {
-		l.within(now, tuning.SitePeriod)
+		l.within(now, max(tuning.SitePeriod, l.tempo.gap))
 	}
 	if p.Report != nil && !slices.Equal(p.Report.Unreachable, report.Unreachable) {
 		l.remeasure = now
@@ -86,7 +86,7 @@ func (l *lead) hearReport(now time.Duration, from sender, site string, report *p
 		}
 		p.RoundTrips = report.RoundTrips
 	}
-	l.within(now, report.Next)
+	l.within(now, max(report.Next, l.tempo.steps))
 }
 
 // meetsHold reports whether a planner's next report brings some function up to its scale request.
@@ -116,25 +116,12 @@ func (p *plannerState) ready(function string) int {
 
 // step reports whether any planner is left.
 func (l *lead) step(now time.Duration) bool {
-	if l.last > 0 && now > l.due+l.late.rest()+tuning.IdlePeriod {
-		l.doubtUntil = now + tuning.IdlePeriod + tuning.FleetSlack
-	}
-	if stalled := l.last > 0 && now > l.due+l.late.grace()+tuning.FleetSlack/2; stalled {
-		for _, p := range l.planners {
-			p.heardAt += now - max(l.due, p.heardAt)
-		}
-	}
-	heard := len(l.planners)
-	l.planners = slices.DeleteFunc(l.planners, func(p *plannerState) bool {
-		return now > p.heardAt+l.overdueAfter(p.Report.Beat)+tuning.FleetSlack
-	})
-	if len(l.planners) < heard {
-		l.agenda.Pause(now)
-		l.agenda.AllChanged()
-	}
+	l.noteStall(now)
+	l.dropSilent(now)
+	l.tempo = fleetTempo(len(l.fleet.Sites()), l.agenda.Load(now))
 	period := tuning.IdlePeriod
 	for _, p := range l.planners {
-		period = min(period, p.Report.Next)
+		period = min(period, max(p.Report.Next, l.tempo.steps))
 	}
 	l.chooseSites(now)
 	warm := len(l.sites) >= len(l.fleet.Sites()) || now >= l.since+tuning.LeadWarmUp
@@ -152,8 +139,38 @@ func (l *lead) step(now time.Duration) bool {
 			l.within(now, tuning.FleetPeriod)
 		}
 		plans = l.decisions.Step(fleet.Input{View: view, Sites: l.sites, Map: l.siteMap, Doubtful: now < l.doubtUntil})
+		l.out.Decisions += len(view.Functions) * len(l.sites)
 		l.offerSplitParts(now, plans)
 	}
+	l.sendPlans(now, period, plans)
+	return len(l.planners) > 0
+}
+
+// noteStall does not count against the planners the time for which this node was held up.
+func (l *lead) noteStall(now time.Duration) {
+	if l.overdue(now, l.late.rest()+tuning.IdlePeriod) {
+		l.doubtUntil = now + tuning.IdlePeriod + tuning.FleetSlack
+	}
+	if l.overdue(now, l.late.grace()+tuning.FleetSlack/2) {
+		for _, p := range l.planners {
+			p.heardAt += now - max(l.due, p.heardAt)
+		}
+	}
+}
+
+func (l *lead) dropSilent(now time.Duration) {
+	heard := len(l.planners)
+	l.planners = slices.DeleteFunc(l.planners, func(p *plannerState) bool {
+		return now > p.heardAt+l.overdueAfter(p.Report.Beat)+tuning.FleetSlack
+	})
+	if len(l.planners) < heard {
+		l.agenda.Pause(now)
+		l.agenda.AllChanged()
+	}
+}
+
+// sendPlans takes those of each of the live sites.
+func (l *lead) sendPlans(now, period time.Duration, plans [][]plan.SitePlan) {
 	at := 0
 	for _, p := range slices.Clone(l.planners) {
 		for l.sites[at].Name != p.Name {
@@ -169,48 +186,6 @@ func (l *lead) step(now time.Duration) bool {
 		l.listFurther(p, message.Functions)
 		l.trimPlan(now, p, message)
 		l.send(now, p.node, &plan.Message{Plan: message}, p.via...)
-	}
-	return len(l.planners) > 0
-}
-
-// offerSplitParts lets other sites sell through the nodes that follow a site's second planner.
-// Those are cut from the rest of their site, and the plans know nothing of them.
-func (l *lead) offerSplitParts(now time.Duration, plans [][]plan.SitePlan) {
-	if len(l.planners) == len(l.sites) {
-		return
-	}
-	for _, part := range l.planners {
-		if slices.Contains(l.sites, &part.Site) || part.Report.Behind || !part.onTime(now) {
-			continue
-		}
-		for _, summary := range part.Report.Functions {
-			for i, site := range l.sites {
-				at := slices.IndexFunc(plans[i], func(p plan.SitePlan) bool { return p.Function == summary.Function })
-				if at < 0 || site.Name == part.Name || len(summary.Serving) == 0 {
-					continue
-				}
-				p, roundTrip := &plans[i][at], cmp.Or(site.RoundTrips[part.Name], tuning.UnknownRoundTrip)
-				p.Spill = append(p.Spill, route.Site{Nodes: summary.Serving, Weight: route.Standby, RoundTrip: roundTrip})
-				p.Outlook.Unservable = false
-			}
-		}
-	}
-}
-
-// floorSplitPart has the nodes that follow a site's second planner spend their own rights on what the counted
-// nodes' rights cannot cover of a floor. No plan moves those rights, and a lead among them adds all that it reclaims.
-func (l *lead) floorSplitPart(now time.Duration, part *plannerState, advice []plan.SitePlan) {
-	if part.Report.Behind || !part.onTime(now) {
-		return
-	}
-	view := l.view(now)
-	for _, summary := range part.Report.Functions {
-		at := slices.IndexFunc(advice, func(p plan.SitePlan) bool { return p.Function == summary.Function })
-		if hold := view.Hold(summary.Function); at >= 0 && len(hold.Nodes) == 0 {
-			outlook := &advice[at].Outlook
-			uncovered := view.Function(summary.Function).Floor(hold) - outlook.FleetHeld
-			outlook.Floor = max(0, min(uncovered, summary.Rights, summary.Spendable))
-		}
 	}
 }
 
@@ -249,16 +224,6 @@ func (a *Agent) Reporting() (nodes int) {
 		}
 	}
 	return nodes
-}
-
-// adviceOnly is for a site's second planner, which must not repeat the first's work.
-func adviceOnly(plans []plan.SitePlan) []plan.SitePlan {
-	advice := make([]plan.SitePlan, len(plans))
-	for i, p := range plans {
-		p.Outlook.Floor = 0
-		advice[i] = plan.SitePlan{Function: p.Function, Outlook: p.Outlook, Spill: p.Spill, Expecting: p.Expecting}
-	}
-	return advice
 }
 
 // chooseSites picks one planner to speak for each site: one that is not behind, among
