@@ -1,4 +1,4 @@
-# shop-800's functions on 4,000 nodes, to 5,000,000 calls/s, and only through the ramp. It shows what planning costs. For the simulator. Run with --standby on.
+# shop-800's functions on 4,000 nodes, to 5,000,000 calls/s, and only through the ramp. It shows what planning costs. For the simulator.
 name: shop-4000
 seed: 65
 fleet:

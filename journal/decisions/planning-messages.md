@@ -22,7 +22,7 @@ So below some 150 bytes a message, only fewer messages help.
   A node with many requests gets more, and the next four with a free lane are added, since slow requests are routed by those. Sites of up to 24 have the table that they had.
   Weights keep five bits, so that most rounds leave them as they were.
 - **In a large site, messages that bring only drift are rarer** (`plan/agent/pace.go`): 25 ms more for each 48 nodes, up to 100. A node that has changed in the last second keeps 25 ms,
-  and an order that asks for anything new goes at once.
+  and an order that asks for anything new goes at once. [planning-tempo](planning-tempo.md) has since replaced those periods.
 - **Notes are decoded on the planning loop,** and no longer on the mesh's reader, ahead of buyers' replies.
 - **The simulator uses the real codec,** for a tenth more of its time. So its sizes are real, and each of its fault schedules also tries the repair of streams.
 
