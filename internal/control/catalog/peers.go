@@ -63,11 +63,7 @@ func (c *Catalog) serveCopy(conn net.Conn, _ string) {
 
 // catchUpFromPeers tries until View is loaded, from peers or from etcd, or ctx ends.
 func (c *Catalog) catchUpFromPeers(ctx context.Context, addrs []string) {
-	headStart := etcdHeadStart
-	if c.before.Revision == 0 { // the others can hardly know a node that remembers nothing, and a new fleet is all such nodes
-		headStart = maxPatience
-	}
-	for turn := 0; poll.Sleep(ctx, min(time.Duration(1+turn/4)*headStart, maxPatience)); turn++ {
+	for turn := 0; poll.Sleep(ctx, min(time.Duration(1+turn/4)*etcdHeadStart, maxPatience)); turn++ {
 		if c.Registered() {
 			return
 		}
