@@ -117,6 +117,7 @@ Read these first, in this order.
 - [node-rules](node-rules.md): the node's and the pool's rules, written once for the product and the simulator
 - [idle-functions](idle-functions.md): reporting, planning and probing only what is active or has changed
 - [planning-messages](planning-messages.md): sending differences, a few peers, and fewer messages
+- [planning-tempo](planning-tempo.md): periods that keep a planner to a share of a core
 - [large-sites](large-sites.md): a start without all dialling all, and reads of the whole fleet
 - [priority](priority.md): one pass that allots room, memory and cores
 - [calls](calls.md): what a call carries, and how the node knows whose it is

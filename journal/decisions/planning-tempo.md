@@ -38,7 +38,14 @@ So 136 nodes at 25 ms cannot go below a third of a core, whatever the code does.
 
 **So a fifth of a core is missed on this machine:** planning alone takes about 18% when steady and 29% when every node keeps changing. The p99 is of a thousand requests, and does not follow the load.
 
-RESULTS
+In the simulator, with one seed each and the first of those designs:
+
+| | Lost, % | p99; p99.9, ms | The busiest planner, % of a core |
+|---|---|---|---|
+| `full/sale-800 --standby on` | 0 → 0 | 7.25; 9.82 → 7.3; 9.89 | 37 → 20 |
+| `full/sale-800` | 0 → 0 | 10.6; 32.4 → 10.7; 32.2 | 38 → 23 |
+| `hard/step-16` | 0 → 0 | 33; 74.7 → 31.8; 77.4 | 1 → 1 |
+| `shop-32 --standby on` | 0.101 → 0.104 | 17.1; 24.1 → 18.5; 32.5 | 9 → 9 |
 
 ## Found on the way
 
