@@ -9,14 +9,16 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/weight"
+	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A weighing is what the loop shares with weigh.
 type weighing struct {
-	wanted  chan struct{} // wakes it
-	usual   atomic.Int64  // see weight.Usual
+	wanted  chan struct{}                  // wakes it
+	usual   atomic.Int64                   // see weight.Usual
+	front   atomic.Pointer[gateway.Server] // nil until the node serves
 	reading atomic.Pointer[weight.Reading]
 }
 
@@ -34,6 +36,9 @@ func (l *loop) weigh() {
 			reading = scale.Observe(span, heldUp, int(l.weighing.usual.Load()))
 			l.weighing.reading.Store(new(reading))
 			l.gateway.SetWeight(reading.Weight())
+			if front := l.weighing.front.Load(); front != nil {
+				front.Reweigh(reading.Weight())
+			}
 		}
 		l.weighing.reading.Store(&weight.Reading{})
 	}
