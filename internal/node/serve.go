@@ -85,7 +85,6 @@ func (n *node) serve(stop context.Context) error {
 		front.ShareSessions(identity.TicketSecret(n.Token))
 	}
 	front.Serve()
-	n.loop.weighing.front.Store(front)
 	defer front.Close()
 
 	if listener, err = n.listenControl(); err != nil {

@@ -9,16 +9,14 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/weight"
-	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/cores"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // A weighing is what the loop shares with weigh.
 type weighing struct {
-	wanted  chan struct{}                  // wakes it
-	usual   atomic.Int64                   // see weight.Usual
-	front   atomic.Pointer[gateway.Server] // nil until the node serves
+	wanted  chan struct{} // wakes it
+	usual   atomic.Int64  // see weight.Usual
 	reading atomic.Pointer[weight.Reading]
 }
 
@@ -36,9 +34,6 @@ func (l *loop) weigh() {
 			reading = scale.Observe(span, heldUp, int(l.weighing.usual.Load()))
 			l.weighing.reading.Store(new(reading))
 			l.gateway.SetWeight(reading.Weight())
-			if front := l.weighing.front.Load(); front != nil {
-				front.Reweigh(reading.Weight())
-			}
 		}
 		l.weighing.reading.Store(&weight.Reading{})
 	}

@@ -79,10 +79,3 @@ func (s *Scale) Observe(span, heldUp time.Duration, usual int) Reading {
 	s.shed = 1 - min(1, kept)
 	return Reading{HeldUp: max(1, int(100*s.heldUp)), Shed: int(math.Round(Full * s.shed))}
 }
-
-// Standing ranks a connection that comes at the given weight. luck is uniform from 0 to 1.
-func Standing(weight int, luck float64) int { return int(luck * float64(weight)) }
-
-// Keeps reports whether a node goes on with a connection of that Standing. It keeps all until its weight has halved, and then
-// twice what a balancer would send it now. So a client that a balancer sends back is not asked to go again.
-func Keeps(weight, standing int) bool { return standing <= 2*weight }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -16,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/plan/weight"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/panics"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -57,7 +55,6 @@ type Server struct {
 	closer     closer
 	budget     *Budget
 	draining   atomic.Bool
-	shed       atomic.Int64 // how far the node's weight is below the full one
 	// finishing counts the answers in pieces, and the requests that go on after those, apart from their connections.
 	finishing atomic.Int64
 	serving   sync.WaitGroup
@@ -148,15 +145,13 @@ func (s *Server) stop(each func(*client)) {
 // A client is one connection. Between requests it holds no buffer.
 type client struct {
 	connection
-	server     *Server
-	proxied    *proxiedStream // nil unless the peer must send the PROXY protocol
-	used       bool           // it has carried a request in HTTP/1
-	watched    uint64         // its id at the hangUpPoller, once it is used
-	left       bool           // it has closed the connection between requests
-	unkept     bool           // it ends with its first answer, for want of room
-	standing   int            // see weight.Standing
-	outweighed atomic.Bool    // it ends with its next answer
-	preface    []byte         // if it has turned out to speak HTTP/2, all that was read until then
+	server  *Server
+	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
+	used    bool           // it has carried a request in HTTP/1
+	watched uint64         // its id at the hangUpPoller, once it is used
+	left    bool           // it has closed the connection between requests
+	unkept  bool           // it ends with its first answer, for want of room
+	preface []byte         // if it has turned out to speak HTTP/2, all that was read until then
 
 	mu   sync.Mutex // guards these, and the deadline that goes with idle
 	idle bool
@@ -176,7 +171,6 @@ func (s *Server) newClient(socket rawio.Socket) *client {
 		socket: socket,
 		conn:   account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining, finishing: &s.finishing,
 	}}
-	c.standing = weight.Standing(weight.Full-int(s.shed.Load()), rand.Float64())
 	c.from, _ = socket.(*calls.Conn)
 	c.viaProxy = s.proxies.include(c.peer.ip)
 	if s.proxies.Header == ProxyProtocol && c.viaProxy {
@@ -308,7 +302,6 @@ func (c *client) serveArrived() (open, answered bool) {
 		if errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return false, false
 		}
-		x.last = x.last || c.outweighed.Load()
 		if c.server.handler(x); !x.answered {
 			c.resetOnClose(true) // or the kernel would keep what is unsent
 			return false, false
