@@ -26,6 +26,7 @@ Read these first, in this order.
 - [standby](standby.md): which images idle memory holds, and how they get there
 - [prediction](prediction.md): heat as a prediction from measured speeds, and each rule taken out in turn; before it, [a weighted score](heat.md)
 - [routing](routing.md): where a request goes when its own node is full
+- [weights](weights.md): a node that waits for processors asks its balancer for fewer buyers
 - [one-deadline](one-deadline.md): how long a request or a call may wait under overload, and priority at a shared callee
 - [link-lag](link-lag.md): sending less over a slow link, and dropping what has expired on the way
 - [waking-a-chain](waking-a-chain.md): starting a quiet chain all at once, and why that is not enough
