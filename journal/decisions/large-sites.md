@@ -18,7 +18,7 @@
 | 136 nodes, c03f4e22 | 38.0 | 615 | 126 |
 | 136 nodes, now | 23.5 | 321 | 8.4 |
 
-So idle sockets now grow linearly, and a start takes half the work. **Its time still varies widely, its work still grows faster than the site, and 400 nodes were not run.**
+So idle sockets now grow linearly, and a start takes half the work. **Its time still varies widely, and its work still grows faster than the site.**
 The slow start of 20.9 s took no more work, so it waited: for an election, or in the new rests.
 
 The causes:
@@ -40,12 +40,25 @@ The causes:
 - A connection within a site is closed after 15 s in which neither end has had a use for it. That loses no call, since a peer makes none after 2 s of silence until a ping is answered.
   Connections between sites stay: they are few, and a handshake across the world could make a site pass for unreachable. The simulator does not close them.
 
+## 400 nodes
+
+On ten cores of a busy machine, `forktree up` took 87 s, against a goal of 20, and 819 s of processor time. At rest the site then held 3,706 sockets, or 9 for each node, and took 4.7 cores.
+
+281 nodes served within 17 s. Then etcd, which is three processes among 400 on the same cores, lost its leader, and the catalog advanced by 35 revisions in a minute. Nodes left their servers 1,009 times,
+caught up from each other 3,149 times, and named a new planner or lead 5,831 times. **So the start collapses once the voters are starved, and that is not mended.** Voters on machines of their own were not tried at this size.
+
+Three plain savings are kept, though no run could tell their gain from the noise: 136 nodes started in 13, 19 and 25 s, the last with them. `up` asks each node for the members less often as there are more.
+A stand-in planner calls only on the nodes that would follow it. And a new site with no function gives its first planner ten times as long.
+
+Two more are not kept. One had a node that remembers nothing wait 4 s before it polls its peers, since such polls were about a fifth of the work for 60 nodes; it was in the run above. The other had `up` start nodes in waves of 32.
+Its one run, on cores that other work filled, had not ended after 100 s.
+
 ## Reads of the whole fleet
 
 | When | It was | It is |
 |---|---|---|
 | Fencing, while rights are needed | The whole ledger every 200 ms | The suspects' parcels; the whole ledger at most every 2 s, and only while they do not explain what is missing |
-| A deploy waits | Every node's counters and images of all functions | Those of the one function. Every node is still asked, and lists all its instances |
+| A deploy waits | Every node's counters and images of all functions | Those of the one function. Every node is still asked, and lists all its instances, but no more than 2,000 nodes a second |
 | A node starts | All members' records, twice | Their names, and then the records once for its view |
 | At rest | 2.5 reads a second from each node | The same up to 800 nodes, and 2,000 a second in all beyond. So at 4,000 a frozen voter is left up to 2 s later |
 

@@ -47,6 +47,19 @@ In the simulator, with one seed each and the first of those designs:
 | `hard/step-16` | 0 → 0 | 33; 74.7 → 31.8; 77.4 | 1 → 1 |
 | `shop-32 --standby on` | 0.101 → 0.104 | 17.1; 24.1 → 18.5; 32.5 | 9 → 9 |
 
+As shipped, a site of 136 took a step from 3,600 to 81,000 requests a second in 0.3 s, on three seeds. Nothing was lost before or after.
+
+| | p99 before, ms | After | The planner before, % of a core | After |
+|---|---|---|---|---|
+| With standby copies | 12.6, 12.0, 12.3 | 13.4, 13.2, 13.1 | 36 to 38 | 15 |
+| Without | 45.9, 39.4, 67.0 | 43.1, 40.5, 44.1 | 42 to 44 | 19 to 20 |
+
+`shop-32` lost 0.104% before and 0.101% after. `BenchmarkRound` gave 26% of a core for 136 nodes with 16 functions, where it had been 80, and 24% for the lead of 200 sites with 16 at 150 ms, where it had been 48.
+The network adds 7 and 11 points to those.
+
+**`shop-4000` has not been run to its end.** A twentieth of it took 95 s of processor time, and its busiest planner 23% of a core. 200 sites of two nodes gave the lead 37%. Both were before the fix below, as was
+a try of the whole, which had 14 GB and was still setting up after five minutes.
+
 ## Found on the way
 
 **Rights went to and fro at rest, for ever.** A planner took heat for old 150 ms after it came, and then went by the node's `Limit` for its room. An idle node reports every 500 ms. Where the two differed, a holder gave
