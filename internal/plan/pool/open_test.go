@@ -18,3 +18,14 @@ func TestAQueueBeforeManyLanesStandsOnlyIfRequestsOutlastTheDeadline(t *testing.
 		}
 	}
 }
+
+func TestAnInstanceThatAQueueBroughtStaysForTheNextOne(t *testing.T) {
+	s := Sizer{Automatic: true, Target: 1, Deadline: 250 * time.Millisecond}
+	brought := s.Want(0, State{Ready: 1, Queued: 8, Limit: 8})
+	for now := time.Duration(0); now < 2*time.Second; now += 50 * time.Millisecond {
+		got := s.Want(now, State{Ready: brought, Idle: brought, Limit: 8})
+		if brought < 2 || now < queueLingers && got != brought || now > queueLingers+linger && got != 1 {
+			t.Fatalf("a queue brought %d instances, and %d are wanted %v after it", brought, got, now)
+		}
+	}
+}

@@ -14,6 +14,8 @@ const (
 	tolerance = 12 * time.Millisecond
 	// linger is how long an instance outlives the reason for it.
 	linger = 200 * time.Millisecond
+	// queueLingers is added to that if the reason was the node's own queue, which tends to come back.
+	queueLingers = 800 * time.Millisecond
 	// firstGuess stands in for the service time until a request has been timed.
 	firstGuess = 5 * time.Millisecond
 )
@@ -98,7 +100,7 @@ type Sizer struct {
 	awaitedSince, waited time.Duration
 
 	lingering lingering
-	queues    lingering // what the node's own queue has asked for, if starts are slow
+	queues    lingering // what the node's own queue has asked for
 	wanted    int       // by the last Want
 }
 
@@ -197,9 +199,7 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	if s.Automatic {
 		own = min(max(s.forQueue(state), s.besideLong(state)), s.useful(state))
 	}
-	if s.start >= SlowStart {
-		own = s.queues.update(now, own, KeptStarts*s.start)
-	}
+	own = s.queues.update(now, own, max(KeptStarts*s.start, queueLingers))
 	want := s.lingering.update(now, min(max(s.Target, own), state.Limit), linger)
 	s.wanted = max(min(want, state.Limit), s.Kept(state))
 	return s.wanted
