@@ -29,7 +29,7 @@ The second column also has the first two changes to [the governor](one-processor
 **Hops.** A forwarded request copied and scanned the list of all connections, and now looks at its own peer's (e45cebd0). It is served on a goroutine that is kept (8b1ee52e).
 Starting goroutines and growing their stacks was under 2% of the profile, so that gain is too small to measure here.
 
-**Not done:** placing callees' instances on their callers' nodes. A site's planner gives each function's first instance to the emptiest node, so at low load nearly every call takes a hop.
+Callees' instances are now [placed with their callers](near-calls.md).
 
 ## Why an instance gave 250 answers a second, and not 333
 
