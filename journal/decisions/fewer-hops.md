@@ -25,7 +25,13 @@ These are simulated: `full/site-lost-800` cut to 72 nodes of two cores, with two
 The last was chosen, with a third for the half, since the others also made more clones at nodes that could grow. On 160 nodes it lost 7.2% for 9.5%, with 6% of hops for 20%.
 
 With real processes, ten nodes on ten busy cores forwarded 5.8 and 5.2% for 11 and 16%. They lost 5.9 and 4.1% for 0.65 and 12%, which shows only how the host's speed varied.
-On quiet cores at 99% of what the instances could do, they lost 0.34, 0.38 and 0.71%, and one run without the rule, on another seed, lost none. **So it may cost a little where cores are ample.**
+On quiet cores at 99% of what the instances could do, they lost 0.34, 0.38 and 0.71%, and one run without the rule, on another seed, lost none. That cost was real: requests were
+refused for old quotes of peers that had come free. So **a request that cannot queue at home takes quotes to drain in real time,** as before. This has only been simulated.
+
+| Lost, % | Without the rule | As first built | Peers' queues of up to 25 ms will do | **Old quotes refuse nobody** |
+|---|---|---|---|---|
+| Ten nodes at their instances' limit, with ample cores; three seeds | 0 to 0.10 | 0.30 to 0.89 | 0.18 to 0.23 | 0.06 to 0.08 |
+| The 72 nodes at 0.65, with later rules for rights; hops, % | 2.8; 24 | 1.3; 10 | 1.4; 10 | 1.6; 12 |
 
 ## What an instance's time goes on
 

@@ -36,6 +36,9 @@ func TestAFullNodeTakesItsPeersQueuesToStandToo(t *testing.T) {
 	if quoted(wait).choose(2*wait, fullFor(time.Second, wait)).Verdict != Queue {
 		t.Error("a full node took the peer's queue to have drained")
 	}
+	if quoted(maxQuote).choose(2*maxQuote, fullFor(time.Second, time.Second)).Verdict != Forward {
+		t.Error("a request was refused for an old quote")
+	}
 	if quoted(wait).choose(standingDrain*wait, fullFor(time.Second, wait)).Verdict != Forward {
 		t.Error("the peer was never tried again")
 	}

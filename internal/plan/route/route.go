@@ -209,7 +209,11 @@ func (b *ballot) consider(c Choice, handicap time.Duration) {
 			b.untried = true
 			return
 		}
-		wait, lag = known.estimate(b.now, b.Service, b.FullFor), known.lag
+		fullFor := b.FullFor
+		if b.Wait > b.limits.here { // a doubtful hop is better than a refusal
+			fullFor = 0
+		}
+		wait, lag = known.estimate(b.now, b.Service, fullFor), known.lag
 		if known.unproven && !c.Remote {
 			handicap += min(pool.FirstAnswersWait(len(known.due), b.now-known.owedSince), maxQuote)
 		}
