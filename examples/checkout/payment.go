@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/sdk"
@@ -18,6 +19,8 @@ import (
 var (
 	paymentsURL = os.Getenv("PAYMENTS_URL")
 	provider    = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+	// lockedUntil is set when the provider locks this instance out.
+	lockedUntil atomic.Int64
 )
 
 type charge struct {
@@ -33,6 +36,9 @@ func pay(_ *shop, r *http.Request, o *order) error {
 		return nil
 	}
 	began := now()
+	if began < time.Duration(lockedUntil.Load()) {
+		return fmt.Errorf("%w: this instance is locked out", errPayment)
+	}
 	if err := callProvider(r, charge{o.Order, r.Header.Get("Buyer"), o.TotalCents, sdk.IsSample(r)}); err != nil {
 		return fmt.Errorf("%w: %w", errPayment, err)
 	}
@@ -59,9 +65,13 @@ func callProvider(r *http.Request, c charge) error {
 		return err
 	}
 	var verdict struct {
-		Approved bool `json:"approved"`
+		Approved bool  `json:"approved"`
+		LockedMS int64 `json:"locked_ms"`
 	}
-	if response.StatusCode != http.StatusOK || json.Unmarshal(body, &verdict) != nil || !verdict.Approved {
+	if json.Unmarshal(body, &verdict) != nil || response.StatusCode != http.StatusOK || !verdict.Approved {
+		if verdict.LockedMS > 0 {
+			lockedUntil.Store(int64(now() + time.Duration(verdict.LockedMS)*time.Millisecond))
+		}
 		return errors.New("it was not approved, with status " + response.Status)
 	}
 	return nil

@@ -13,19 +13,21 @@ import (
 )
 
 // The long soak is the same command with --for 30m.
-func TestShortSoak(t *testing.T) { soak(t, "--standby=evicted", "--fencing=false", "--calls=false") }
-
-func TestShortSoakWithFencing(t *testing.T) {
-	soak(t, "--standby=evicted", "--fencing", "--calls=false")
+func TestShortSoak(t *testing.T) {
+	soak(t, "--standby=evicted", "--fencing=false", "--calls=false", "--troubles=false")
 }
 
-func TestShortSoakWithFencingAndStandby(t *testing.T) { soak(t, "--calls=false") }
+func TestShortSoakWithFencing(t *testing.T) {
+	soak(t, "--standby=evicted", "--fencing", "--calls=false", "--troubles=false")
+}
 
-// The defaults are fencing, standby and calls together.
+func TestShortSoakWithFencingAndStandby(t *testing.T) { soak(t, "--calls=false", "--troubles=false") }
+
+// The defaults are fencing, standby, calls and troubles together.
 func TestShortSoakWithItsDefaults(t *testing.T) { soak(t) }
 
 func TestShortSoakWithStandby(t *testing.T) {
-	events, err := os.ReadFile(filepath.Join(soak(t, "--standby=on", "--fencing=false", "--calls=false"), "events.jsonl"))
+	events, err := os.ReadFile(filepath.Join(soak(t, "--standby=on", "--fencing=false", "--calls=false", "--troubles=false"), "events.jsonl"))
 	if n := bytes.Count(events, []byte("overwritten by snapshot")); n == 0 {
 		t.Errorf("no image was overwritten (%v)", err)
 	} else {

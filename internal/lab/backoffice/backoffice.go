@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -51,16 +52,19 @@ type Office struct {
 	priceReads atomic.Int64
 	dryRuns    atomic.Int64
 
-	mu     sync.Mutex
-	ledger *Ledger
+	mu       sync.Mutex
+	ledger   *Ledger
+	troubles map[string]*scenario.Troubles // by function
+	born     time.Time
 }
 
 // New returns the office at an address, whose port may be 0 if it is this process that opens it.
 func New(s *scenario.Scenario, extras Extras, host string) *Office {
 	o := &Office{extras: extras, paying: map[string]*scenario.Function{}, host: host, stop: func() {}, ledger: NewLedger()}
+	o.troubles, o.born = map[string]*scenario.Troubles{}, time.Now()
 	for _, f := range s.Functions {
 		if f.Payment > 0 || extras.Has(Payments) {
-			o.paying[f.Name] = &f
+			o.paying[f.Name], o.troubles[f.Name] = &f, new(scenario.Troubles)
 		}
 	}
 	return o

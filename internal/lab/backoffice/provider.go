@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
 // maxChargeBytes bounds the body of a call.
@@ -80,10 +83,28 @@ func (o *Office) answer(call *http.Request, body []byte) string {
 		o.dryRuns.Add(1)
 		return approved
 	}
-	// The money moves whether or not the caller waits to hear of it.
-	o.mu.Lock()
-	o.ledger.enter(charges, c.Buyer, c.Order)
-	o.mu.Unlock()
-	time.Sleep(f.PaymentTime(rand.NormFloat64()))
+	delay, fails := o.charge(f.Name, c)
+	if fails > 0 {
+		lockout := fmt.Sprintf(`{"locked_ms":%d}`, fails.Milliseconds())
+		return fmt.Sprintf("HTTP/1.1 403 Forbidden\r\nContent-Length: %d\r\n\r\n%s", len(lockout), lockout)
+	}
+	time.Sleep(delay + f.PaymentTime(rand.NormFloat64()))
 	return approved
+}
+
+// charge moves the money whether or not the caller waits to hear of it.
+func (o *Office) charge(function string, c charge) (delay, fails time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if delay, fails = o.troubles[function].Charge(time.Since(o.born)); fails == 0 {
+		o.ledger.enter(charges, c.Buyer, c.Order)
+	}
+	return delay, fails
+}
+
+// Trouble begins an event of which IsTrouble is true.
+func (o *Office) Trouble(e scenario.Event) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.troubles[e.Function].Begin(time.Since(o.born), e)
 }

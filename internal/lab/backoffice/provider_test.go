@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -47,5 +48,20 @@ func TestProviderEntersWhatItCharges(t *testing.T) {
 	want := []string{"one_response: 1 buyers had their charge doubled", "one_response: 1 confirmed charges were lost"}
 	if err != nil || !slices.Equal(seen.Violations, want) || seen.Promises.Broken() != 2 {
 		t.Errorf("the audit found %q, %v", seen.Violations, err)
+	}
+}
+
+func TestProviderLocksOutSoManyInstancesAndChargesThemNothing(t *testing.T) {
+	o := New(&scenario.Scenario{Functions: []scenario.Function{{Name: "shop", Payment: time.Millisecond}}}, nil, "")
+	o.Trouble(scenario.Event{Do: scenario.FailInstances, Function: "shop", Count: 2, For: time.Hour})
+	o.Trouble(scenario.Event{Do: scenario.SlowHost, Function: "shop", Delay: time.Second, For: time.Hour})
+	for i, order := range []string{"a", "b", "c"} {
+		delay, fails := o.charge("shop", charge{Order: order, Buyer: strconv.Itoa(i + 1)})
+		if locked := i < 2; fails > 0 != locked || !locked && delay != time.Second {
+			t.Errorf("charge %s takes %v longer, and its instance fails for %v", order, delay, fails)
+		}
+	}
+	if accounts := o.TakeLedger().Accounts; len(accounts) != 1 {
+		t.Errorf("the charges are %v", accounts)
 	}
 }

@@ -29,7 +29,9 @@ func (r *run) fireEvents(ctx context.Context) {
 			continue
 		}
 		r.logEvent(e, e.Function, nil, "")
-		if e.Do == scenario.Scale {
+		if e.Do.IsTrouble() {
+			r.office.Trouble(e)
+		} else if e.Do == scenario.Scale {
 			r.awaited(func() { r.scale(ctx, e) })
 		} else {
 			r.beginPublish(i, e)

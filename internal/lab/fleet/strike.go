@@ -24,7 +24,7 @@ import (
 const lookPatience = 200 * time.Millisecond
 
 func unsupported(e scenario.Event) bool {
-	return e.Do == scenario.SlowLink || e.Do == scenario.Stop || e.DamagesDisk() ||
+	return e.Do == scenario.SlowLink || e.Do == scenario.Stop || e.Do.IsTrouble() || e.DamagesDisk() ||
 		e.Target == scenario.AnyInstance || e.Target == scenario.Publisher || e.Target == scenario.Voter || e.Target == scenario.MostRights ||
 		e.Do == scenario.Partition && dependsOnState(e.Target)
 }

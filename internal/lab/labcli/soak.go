@@ -16,14 +16,15 @@ import (
 )
 
 type soakFlags struct {
-	seed    uint64
-	length  time.Duration
-	rate    float64
-	out     string
-	extras  []string
-	standby policy.Standby
-	fencing bool
-	calls   bool
+	seed     uint64
+	length   time.Duration
+	rate     float64
+	out      string
+	extras   []string
+	standby  policy.Standby
+	fencing  bool
+	calls    bool
+	troubles bool
 }
 
 func soakCommand() *cobra.Command {
@@ -54,6 +55,7 @@ promise was broken, an answer was wrong, or the fleet did not come back whole.`,
 	cmd.Flags().Var(&flags.standby, "standby", "what idle nodes hold: on (one image, which they keep overwriting), evicted (touched memory alone) or off (nothing)")
 	cmd.Flags().BoolVar(&flags.fencing, "fencing", true, "let the fleet power off silent nodes, and add a drain and a failure at a full quota to each round")
 	cmd.Flags().BoolVar(&flags.calls, "calls", true, "add priorities, calls between functions, and a publish of a callee to each round")
+	cmd.Flags().BoolVar(&flags.troubles, "troubles", true, "add buyers' retries, and a slow payment provider and failing instances to each round")
 	extrasFlag(cmd, &flags.extras, backoffice.Payments)
 	return cmd
 }
@@ -71,6 +73,9 @@ func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
 	}
 	if flags.calls {
 		soak.AddCalls(o.Scenario)
+	}
+	if flags.troubles {
+		soak.AddTroubles(o.Scenario)
 	}
 	if o.Out == "" {
 		o.Out = filepath.Join("out", fmt.Sprint("soak-", flags.seed))

@@ -297,10 +297,13 @@ var eventKeys = map[Action][]string{
 	Starve:    {"target", "count", "for_s", "cores"},
 	Publish:   {"function", "changed", "warmed"},
 	Scale:     {"function", "instances"},
+
+	SlowHost:      {"function", "for_s", "ms"},
+	FailInstances: {"function", "for_s", "count"},
 }
 
 func parseEvent(v value, s *Scenario) Event {
-	e := Event{Do: oneOf(v.key("do").required(), Kill, Kill, Pause, Stop, Partition, SlowLink, StaleHeat, FillSlots, Starve, Publish, Scale)}
+	e := Event{Do: oneOf(v.key("do").required(), Kill, Kill, Pause, Stop, Partition, SlowLink, StaleHeat, FillSlots, Starve, Publish, Scale, SlowHost, FailInstances)}
 	v.name = "a " + string(e.Do) + " event"
 	v.mapping(append([]string{"at_s", "do"}, eventKeys[e.Do]...)...)
 	if e.At = v.key("at_s").required().duration(time.Second, 0, 0); e.At > s.Duration() {
@@ -313,6 +316,9 @@ func parseEvent(v value, s *Scenario) Event {
 	if e.Function = v.key("function").required().text(""); s.FunctionIndex(e.Function) < 0 {
 		v.key("function").failf("no function is named %q", e.Function)
 	}
+	if e.Do.IsTrouble() {
+		parseTrouble(v, s, &e)
+	}
 	if e.Do == Scale {
 		e.Instances = v.key("instances").required().integer(0, 0, maxInstances)
 	}
@@ -321,6 +327,17 @@ func parseEvent(v value, s *Scenario) Event {
 	}
 	e.Warmed = v.key("warmed").boolean()
 	return e
+}
+
+func parseTrouble(v value, s *Scenario, e *Event) {
+	if at := s.FunctionIndex(e.Function); at >= 0 && s.Functions[at].Payment == 0 {
+		v.key("function").failf("%s acts through the payment provider, so %s needs payment_ms", e.Do, e.Function)
+	}
+	if e.For = v.key("for_s").required().duration(time.Second, 0, 0.001); e.Do == SlowHost {
+		e.Delay = v.key("ms").required().duration(time.Millisecond, 0, 1)
+	} else {
+		e.Count = v.key("count").integer(1, 1, maxInstances)
+	}
 }
 
 func parseFault(v value, fleet Fleet, e *Event) {

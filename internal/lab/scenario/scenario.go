@@ -146,6 +146,7 @@ type Event struct {
 	Disk      Disk          // Kill: what the node finds when it restarts
 	OneWay    bool          // Partition
 	Mbit      float64       // SlowLink
+	Delay     time.Duration // SlowHost: what each payment takes longer
 	Cores     float64       // Starve: the most processor time that the node and its instances get
 	Function  string        // Publish and Scale
 	Instances int           // Scale: the total
@@ -170,10 +171,16 @@ const (
 	Starve    Action = "starve"
 	Publish   Action = "publish"
 	Scale     Action = "scale"
+	// These two strike through a function's payment provider.
+	SlowHost      Action = "slow_host"
+	FailInstances Action = "fail_instances"
 )
 
 // IsFault reports whether the action strikes a target.
-func (a Action) IsFault() bool { return a != Publish && a != Scale }
+func (a Action) IsFault() bool { return a != Publish && a != Scale && !a.IsTrouble() }
+
+// IsTrouble reports whether the action makes a function's own work go badly for a time.
+func (a Action) IsTrouble() bool { return a == SlowHost || a == FailInstances }
 
 // A Target says whom a fault strikes. It is resolved when the fault fires.
 type Target string

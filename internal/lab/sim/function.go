@@ -23,6 +23,7 @@ type function struct {
 	callees []int // the indexes of Calls
 
 	idempotent bool // no scenario can say so
+	troubles   scenario.Troubles
 
 	// What the ledger holds.
 	published *snapshot

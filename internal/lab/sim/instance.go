@@ -32,6 +32,8 @@ type instance struct {
 	samples int // run on a whole image
 	hot     int // chunks that its first run has yet to touch
 
+	failsUntil time.Duration // see scenario.FailInstances
+
 	lanes []*lane // those that have been needed so far
 }
 
@@ -192,7 +194,15 @@ func (l *lane) serviceTime() time.Duration {
 	}
 	took = max(took, d.hardware.slowed(d.fn.Compute))
 	if d.fn.Payment > 0 && l.job != nil {
-		took += d.fn.PaymentTime(d.random.NormFloat64()) + l.outboundTime()
+		if d.now >= l.failsUntil {
+			delay, fails := d.fn.troubles.Charge(d.now)
+			took += delay + d.fn.PaymentTime(d.random.NormFloat64()) + l.outboundTime()
+			l.failsUntil = d.now + fails
+		}
+		if d.now < l.failsUntil { // the checkout then answers at once
+			l.outcome = callFailed
+			return 0
+		}
 	}
 	if d.askHost != nil && l.job != nil {
 		took += d.askHost(l)

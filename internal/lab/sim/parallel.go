@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/plan/source"
 )
 
@@ -32,7 +33,8 @@ type siteThread struct {
 }
 
 func (o Options) large() bool {
-	return len(o.Scenario.Fleet.Nodes())*len(o.Scenario.Functions) >= largeFleet
+	return len(o.Scenario.Fleet.Nodes())*len(o.Scenario.Functions) >= largeFleet &&
+		!slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool { return e.Do.IsTrouble() }) // all sites share the provider
 }
 
 // advance runs everything that is due up to the given time, or to the last window's end before it.

@@ -17,11 +17,19 @@ func (w *world) starve(m *machine, cores float64) (mend func()) {
 }
 
 func (w *world) ration(m *machine) {
+	before := m.cores
 	if m.cores = m.ownCores; len(m.starvedTo) > 0 && slices.Min(m.starvedTo) < m.ownCores.count {
 		hardware := m.hardware
 		hardware.Cores = slices.Min(m.starvedTo)
 		m.cores = newProcessor(hardware, &w.Costs)
 		m.cores.luck, m.cores.loadAt = m.ownCores.luck, w.now
+	}
+	for _, s := range w.flows {
+		for i, u := range s.uses { // the first is the child's
+			if u.resource == &before.resource && (i == 0 && s.image.node.machine == m || i > 0 && s.from == m) {
+				s.uses[i].resource = &m.cores.resource
+			}
+		}
 	}
 	if m.node != nil {
 		m.node.cpuAt, m.node.cpuUsed = w.now, m.cores.used(w.now)

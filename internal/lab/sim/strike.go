@@ -18,6 +18,8 @@ func (w *world) fire(index int) {
 	switch e.Do {
 	case scenario.Scale:
 		w.scaleEvent(e)
+	case scenario.SlowHost, scenario.FailInstances:
+		w.functions[w.Scenario.FunctionIndex(e.Function)].troubles.Begin(w.now, e)
 	case scenario.Publish:
 		w.publish(w.functions[w.Scenario.FunctionIndex(e.Function)], e.Warmed)
 	default:

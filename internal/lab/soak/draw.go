@@ -143,6 +143,23 @@ func AddCalls(s *scenario.Scenario) {
 	s.Functions = append(s.Functions, basket, pricing)
 }
 
+// AddTroubles has a drawn run's refused buyers try again. In each storm the first function's payment
+// provider turns slow, at times for longer than the deadline, and some of its instances fail every request.
+func AddTroubles(s *scenario.Scenario) {
+	for i := range s.Functions {
+		s.Functions[i].Traffic.Retry = scenario.Retry{After: 100 * time.Millisecond, Max: 2}
+	}
+	d, f := dealer{Scenario: s, random: s.Rand("troubles")}, &s.Functions[0]
+	f.Payment = time.Millisecond
+	for d.from = 0; d.from < s.Duration(); d.from += Round {
+		slow, failing := d.fault(kind{do: scenario.SlowHost}), d.fault(kind{do: scenario.FailInstances})
+		slow.Function, slow.Delay = f.Name, pick(d.random, s.Deadline/5, s.Deadline, 4*s.Deadline)
+		failing.Function, failing.Count = f.Name, 1+d.random.IntN(3)
+		d.Events = append(d.Events, slow, failing)
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+}
+
 // A dealer adds one round at a time.
 type dealer struct {
 	*scenario.Scenario
