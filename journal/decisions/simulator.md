@@ -172,3 +172,9 @@ outage and 445 a lost image. Two failed. What the schedules have found:
   (`testdata/failed`). All 10,000 pass since.
 - **Mended:** one of the 10,000 went on losing 2%, after a holder died for good with 10 of 17 rights. Rights fill a
   holder's room so that it can fork at once; now it gets at most a quarter of the quota unasked (`testdata/failed`).
+
+## Slow hosts and failing instances
+
+`TestRandomFaultSchedulesWithSlowHostsAndFailingInstances` adds to each schedule a payment provider that turns slow, instances that fail every request, and starved
+machines. Buyers already retried. The soak has the first two and the retries. Of 300 schedules one failed, through the model: a copy that began on a starved
+machine kept the starved cores for good.
