@@ -124,6 +124,7 @@ Read these first, in this order.
 - [calls](calls.md): what a call carries, and how the node knows whose it is
 - [fan-out](fan-out.md): scaling and routing a chain of calls
 - [lost-site](lost-site.md): keeping rights and instances where they survive
+- [handing-over](handing-over.md): the busiest site gives up rights before it is lost
 - [shop-placement](shop-placement.md): where a shop's images and clones go
 - [crowded-nodes](crowded-nodes.md): what a node costs on a crowded machine
 
