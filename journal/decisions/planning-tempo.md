@@ -54,11 +54,13 @@ As shipped, a site of 136 took a step from 3,600 to 81,000 requests a second in 
 | With standby copies | 12.6, 12.0, 12.3 | 13.4, 13.2, 13.1 | 36 to 38 | 15 |
 | Without | 45.9, 39.4, 67.0 | 43.1, 40.5, 44.1 | 42 to 44 | 19 to 20 |
 
-`shop-32` lost 0.104% before and 0.101% after. `BenchmarkRound` gave 26% of a core for 136 nodes with 16 functions, where it had been 80, and 24% for the lead of 200 sites with 16 at 150 ms, where it had been 48.
+`shop-32` lost 0.104% before and 0.101% after. `full/sale-800 --standby on` lost nothing, with a p99 of 7.8 ms, a p99.9 of 14.4 and a planner at 17%. `onsale-800` lost nothing, with a p99 of 32.5 ms for 29.9.
+Those two also have an hour's other changes to routing and rights, so the longer tails are not attributed. `BenchmarkRound` gave 26% of a core for 136 nodes with 16 functions, where it had been 80, and 24% for the lead of 200 sites with 16 at 150 ms, where it had been 48.
 The network adds 7 and 11 points to those.
 
-**`shop-4000` has not been run to its end.** A twentieth of it took 95 s of processor time, and its busiest planner 23% of a core. 200 sites of two nodes gave the lead 37%. Both were before the fix below, as was
-a try of the whole, which had 14 GB and was still setting up after five minutes.
+**`shop-4000` has not been run to its end.** A twentieth of it took 95 s of processor time, and its busiest planner 23% of a core. That was before the fix below, as was
+a try of the whole, which had 14 GB and was still setting up after five minutes. With 200 sites of two nodes, the lead takes 29% at 175 ms, and took 37% at 150 ms as every site's witness.
+Those runs lost 3.0% and 1.8%, on different builds. **What so long a period costs a fleet that lives on spill is not known.**
 
 ## Found on the way
 
