@@ -31,6 +31,8 @@ Read these first, in this order.
 - [link-lag](link-lag.md): sending less over a slow link, and dropping what has expired on the way
 - [waking-a-chain](waking-a-chain.md): starting a quiet chain all at once, and why that is not enough
 - [cheap-calls](cheap-calls.md): a call in memory, with HTTP and without, and what an instance with a queue gets done
+- [fewer-hops](fewer-hops.md): why full nodes passed their buyers round, and clones that lived for 200 ms
+- [near-calls](near-calls.md): gathering a chain of calls on few nodes
 - [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by clone-contract-go: loops are no longer judged, and no timer fires early
 - [old-generation](old-generation.md): every Go instance collects garbage, and a clone leaves the snapshot's heap alone
 - [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded** by old-generation
