@@ -111,8 +111,8 @@ type Instance interface {
 
 // A Mortal is an Instance that can say why its process ended unasked.
 type Mortal interface {
-	// Fate is valid once Gone is closed.
-	Fate() string
+	// Fate is not nil once Gone is closed.
+	Fate() error
 }
 
 // A Hurrier is an Instance that can stop without waiting for its requests.

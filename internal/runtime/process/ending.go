@@ -95,7 +95,7 @@ func (in *instance) CutOff() string {
 	return fmt.Sprintf("the server was still running %v after SIGTERM", in.fn.Grace)
 }
 
-func (in *instance) Fate() string              { return fmt.Sprint(in.cell.Err()) }
+func (in *instance) Fate() error               { return in.cell.Err() }
 func (in *instance) Retiring() <-chan struct{} { return in.retiring }
 func (in *instance) Grown() float64            { return math.Float64frombits(in.grown.Load()) }
 func (in *instance) Kill()                     { in.cell.Kill(errKilled) }

@@ -246,7 +246,7 @@ func (in *instance) causeOfDeath() error {
 	return errors.New(in.exit)
 }
 
-func (in *instance) Fate() string { return "its process ended: " + in.causeOfDeath().Error() }
+func (in *instance) Fate() error { return fmt.Errorf("its process ended: %w", in.causeOfDeath()) }
 
 // A death is the outcome of an exchange that killed the process, and its cause.
 type death struct{ outcome, cause error }

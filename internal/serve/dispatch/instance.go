@@ -235,12 +235,10 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 		case <-process.Retiring():
 			p.replace(in)
 		case <-process.Gone():
-			if mortal, ok := process.(runtime.Mortal); ok {
-				p.kill(in, mortal.Fate())
-			}
 		}
 	}
 	<-process.Gone()
+	p.noteFate(in)
 	if work := process.CutOff(); work != "" {
 		p.log(in, event.Event{Kind: event.WorkCutOff, Reason: work})
 	}
@@ -276,7 +274,7 @@ func (p *Pool) grow(in *instance, bytes int64) bool {
 func (p *Pool) replace(in *instance) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.retire(in, "it asked to be replaced")
+	p.retire(in, "it asked to be replaced; `forktree logs` says why")
 	p.rules.Reconcile()
 	p.node.Changed(p.function)
 }

@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"errors"
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/sys/ram"
 )
 
 // A Consumer is an instance, as whoever watches the node's memory sees it.
@@ -34,10 +36,33 @@ func (p *Pool) Consumers() (all []Consumer) {
 func (p *Pool) kill(in *instance, why string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.blameMemory(in, why)
+	in.process.Kill()
+}
+
+// blameMemory outweighs any reason for which an instance was already ending, with mu held.
+func (p *Pool) blameMemory(in *instance, why string) {
 	if in.Ready {
 		p.retire(in, why)
+	} else if in.Retired != "" {
+		in.Retired = why
 	}
-	in.process.Kill()
+}
+
+// noteFate records why a process that is gone has ended, unless the node ended it.
+func (p *Pool) noteFate(in *instance) {
+	mortal, ok := in.process.(runtime.Mortal)
+	if !ok {
+		return
+	}
+	fate := mortal.Fate()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, starved := errors.AsType[ram.Kill](fate); starved {
+		p.blameMemory(in, fate.Error())
+	} else if in.Ready {
+		p.retire(in, fate.Error())
+	}
 }
 
 // ending counts the ready instances that will soon be replaced for their memory, with mu held.

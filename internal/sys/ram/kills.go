@@ -1,13 +1,17 @@
 package ram
 
 import (
-	"errors"
 	"io/fs"
 	"sync"
 )
 
+// A Kill is an error which says that the kernel ended a process for want of memory.
+type Kill string
+
+func (k Kill) Error() string { return string(k) }
+
 // ErrRanOut is why a process ended, if ClaimKill says so.
-var ErrRanOut = errors.New("the kernel killed it, since the node's container or machine had run out of memory; give the node more, or a lower --memory-limit-mb")
+const ErrRanOut = Kill("the kernel killed it, since the node's container or machine had run out of memory; give the node more, or a lower --memory-limit-mb")
 
 // The kernel counts its kills, and does not say whose they were.
 var claims struct {

@@ -27,7 +27,7 @@ import (
 // the server may have. The warden enforces the exact limits, but only now and then.
 const spareTasks, spareBytes = 32, 64 << 20
 
-var errOutOfMemory = errors.New("the kernel killed a process of the server's for want of memory; raise memory_limit_mb in the manifest, unless it was the node's memory that ran out")
+const errOutOfMemory = ram.Kill("the kernel killed a process of the server's for want of memory; raise memory_limit_mb in the manifest, unless it was the node's memory that ran out")
 
 // A Cell is a warden and the processes under it. It stays in the node's process
 // group, and dies with the node.
