@@ -92,7 +92,7 @@ func (w *worker) prepare() (err error) {
 	// None of these is needed for a right answer.
 	_ = os.WriteFile("/proc/self/comm", []byte(wire.WorkerName), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0) // die before the node does, which in a pod may have 999
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)             // sleep no longer than asked
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)              // sleep no longer than asked
 	turns.Shorten(0)
 	go w.preempter.run()
 
