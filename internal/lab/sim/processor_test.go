@@ -56,8 +56,9 @@ func TestBusyCoresDelayWakeUpsAndSpareWork(t *testing.T) {
 		w := &world{Options: Options{Costs: FleetCosts()}}
 		w.Costs.WakeShare = 0.5
 		p, jobs := newProcessor(Hardware{Cores: 2, Speed: 1}, &w.Costs), 0.0
+		n := &node{world: w, clock: &w.clock, machine: &machine{cores: p}}
 		for ; w.now < time.Second; w.now, jobs = w.now+apart, jobs+1 {
-			wait = (&node{world: w, clock: &w.clock}).occupy(p, job, 1)
+			wait = n.occupy(p, job, 1)
 		}
 		return wait, p.used(w.now) / jobs
 	}
