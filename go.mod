@@ -116,3 +116,6 @@ require (
 	kernel.org/pub/linux/libs/security/libcap/psx v1.2.78 // indirect
 	sigs.k8s.io/yaml v1.6.0 // indirect
 )
+
+// Running tests make and remove folders there, and `go list ./...` fails if one goes while it reads.
+ignore ./out

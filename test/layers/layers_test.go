@@ -25,14 +25,23 @@ var layers = [][]string{
 	{"manifest", "abi", "telemetry", "sys"},
 }
 
+func goList(t *testing.T, args ...string) string {
+	t.Helper()
+	var complaints strings.Builder
+	cmd := exec.Command("go", append([]string{"list"}, args...)...)
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", cmd, err, &complaints)
+	}
+	return string(out)
+}
+
 // imports returns what each of the module's packages imports, tests aside.
 func imports(t *testing.T) map[string][]string {
-	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
+	out := goList(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...")
 	all := map[string][]string{}
-	for line := range strings.Lines(strings.ReplaceAll(string(out), module, "")) {
+	for line := range strings.Lines(strings.ReplaceAll(out, module, "")) {
 		fields := strings.Fields(line)
 		all[fields[0]] = fields[1:]
 	}
@@ -96,10 +105,10 @@ func TestImportsPointDownWithinAndAcrossGroups(t *testing.T) {
 }
 
 func TestProductLinksNoLabAndNoTestKit(t *testing.T) {
-	out, err := exec.Command("go", "list", "-deps", module+"cmd/forktree").Output()
-	linked := strings.Fields(strings.ReplaceAll(string(out), module, "./"))
-	if err != nil || !slices.Contains(linked, "./internal/node") {
-		t.Fatalf("the product's packages are %v: %v", linked, err)
+	out := goList(t, "-deps", module+"cmd/forktree")
+	linked := strings.Fields(strings.ReplaceAll(out, module, "./"))
+	if !slices.Contains(linked, "./internal/node") {
+		t.Fatalf("the product's packages are %v", linked)
 	}
 	for _, path := range linked {
 		fake := strings.HasPrefix(path, "./") && strings.HasSuffix(path, "test") && path != "./internal/peer/transport/speedtest"
@@ -131,8 +140,8 @@ func TestOnlyTheCatalogKnowsEtcd(t *testing.T) {
 // A worker starts in its own package's initialiser, which Go runs after those of
 // all that it imports, and of every package that is ready before them.
 func TestWorkersDoNotLinkNetHTTP(t *testing.T) {
-	out, err := exec.Command("go", "list", "-deps", module+"internal/runtime/wasm/worker").Output()
-	if err != nil || slices.Contains(strings.Fields(string(out)), "net/http") {
-		t.Errorf("the worker's imports lead to net/http, which slows every clone's start (%v)", err)
+	out := goList(t, "-deps", module+"internal/runtime/wasm/worker")
+	if slices.Contains(strings.Fields(out), "net/http") {
+		t.Error("the worker's imports lead to net/http, which slows every clone's start")
 	}
 }
