@@ -67,6 +67,21 @@ A fleet's generator asks its own node 20 times a second. Only while that sheds d
 
 ## Results
 
+On a 32-vCPU EPYC that ran nothing else, at f89f2ecd and in turn with that commit less its weighing. The machine's processors waited 23 to 167 s for their host in each turn.
+
+| Lost, by seed | | 7801 | 7802 | 7803 | 7804 | 7805 |
+|---|---|---|---|---|---|---|
+| `hard/starved-16` | without | 6.3% | 10.8% | | | |
+| | with | **10.2%, not valid** | 0.32% | **0.53%** | 0.13% | 0.29% |
+| `onsale-16` on 24 cores | without, and with | | | 0, 0 | 0, 0 | 0, 0 |
+| The same at 15,000 a second and 100 MB, on the other eight | without | | | 51%, not valid | 32% | 47% |
+| | with | | | 29% | 50% | 0.7% |
+
+The target was under 0.5% for all five, so **it is missed**. The run of 10.2% lost 391 requests until its last two seconds, and 15,281 in those. Its report was not kept, and a stall of the host is only a guess.
+The overloaded runs follow the host's speed, and show neither a gain nor a cost. Of the other runs' loss, 0.1 to 0.25 points come before or just after the balancer hears.
+
+Earlier runs:
+
 | Lost | Weights ignored | Heeded |
 |---|---|---|
 | *Starved* | 14.1% | 0.09, 0.16, 0.26 and 0.52%, as the rule changed |
