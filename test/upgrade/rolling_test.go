@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/sys/version"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
@@ -123,7 +124,16 @@ func TestNodeThatGoesBackToTheOldReleaseCannotRewriteANewerRecord(t *testing.T) 
 		node.Binary = current.program
 	}
 	clustertest.Restart(t, old.cluster.Nodes...)
-	clustertest.Eventually(t, func() error { return current.command("status").Run() })
+	// Until a node has registered, its record has the old format, and a rollback spares it.
+	for _, node := range old.cluster.Nodes {
+		clustertest.Eventually(t, func() error {
+			status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+			if err == nil && status.Unconfirmed {
+				return fmt.Errorf("%s has not registered", node.Name)
+			}
+			return err
+		})
+	}
 	current.run("rollback", "greeter")
 
 	back := old.cluster.Nodes[2]
