@@ -123,6 +123,9 @@ Node.js then lost on the plateau with 28% of the cores idle: its 96 lanes were f
 **V8 shrank each clone's young generation to 1 MB,** having found it idle, and never grew it back. A clone then collected 63 times in 2,000 requests, for 2 to 5 ms each, with its lane held.
 The preloaded library now sets a least size. At 8 MB there were 5 collections, and a clone held 26 MB more, so it is 4. In the sale the collector's main function fell from 5.5 s of CPU to 1.4.
 
+At first that floor came out of the dirty budget. A clone that moved large bodies peaked at 45 to 48 MB, against 34 to 40 without it, and was replaced on a node with no memory to spare.
+So 12 MB are now set aside for it, unless the trial clone used more, and there is no floor under a `memory_limit_mb` of 256.
+
 ## Servers that we have not tuned for
 
 One clone beside the same server, warm, behind nginx with kept connections. Each has six quiet cores, with `wrk`. The build is C. Figures are two runs of 3 s in turn, and CPU is that of all six cores.

@@ -31,6 +31,9 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 	if err != nil {
 		return err
 	}
+	if clone.runsNode() { // the floor is forktree's choice, so it is not taken from the manifest's budget
+		p.CopyBytes += reseed.YoungBytes(w.fn.MemoryLimitBytes)
+	}
 	if w.fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
 		p.CopyBytes = max(p.CopyBytes, used.Anonymous)
 	}

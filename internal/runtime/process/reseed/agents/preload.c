@@ -156,10 +156,14 @@ void *mmap64(void *hint, size_t size, int protection, int flags, int fd, off_t o
 // V8 collects its whole heap when it finds that it has been idle, as every new clone
 // has. It also shrinks its young generation to 1 MB, and then stops to collect that
 // every few dozen requests. The flags against these cannot be given in NODE_OPTIONS.
+// YoungBytes in heaps.go says what the second one costs, and must agree with this.
 __attribute__((constructor)) static void keep_v8_from_tidying_when_idle(void)
 {
-	if (node_start && v8_set_flags)
-		v8_set_flags("--no-memory-reducer --min-semi-space-size=4");
+	if (!node_start || !v8_set_flags)
+		return;
+	v8_set_flags("--no-memory-reducer");
+	if (atoi(getenv("FORKTREE_NODE_HEAP_MB") ?: "") >= 256)
+		v8_set_flags("--min-semi-space-size=4");
 }
 
 // The environment. It is set here, in the interpreter's own process, because
