@@ -69,6 +69,7 @@ func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {
 				Commands: Commands{PowerOff: command},
 				Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
 			}}
+			decided := time.Now()
 			err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
 			for err == errHeldUp { // the lead tries again too
 				err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
@@ -76,6 +77,9 @@ func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {
 			_, ran := os.Stat(command + ".ran")
 			if alive := errors.Is(ran, os.ErrNotExist); alive != c.wantAlive || (err != nil) != c.wantAlive {
 				t.Errorf("spared: %t, want %t; fencing ended with %v", alive, c.wantAlive, err)
+			}
+			if took := time.Since(decided); ran == nil && took < fencing.LastLook {
+				t.Errorf("it was off %v after the decision, before the patience was over", took)
 			}
 		})
 	}

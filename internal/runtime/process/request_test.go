@@ -55,12 +55,14 @@ finally: heard.append("by writing"); begun.release()`,
 
 func TestHungRequestDoesNotEndItsNeighbours(t *testing.T) {
 	t.Parallel()
-	s := warmUnruly(t, `import threading; begun, givenUp = threading.Event(), threading.Event()`)
+	s := warmUnruly(t, `import threading; begun, givenUp, nextBegun, wroteLate = (threading.Event() for _ in range(4))`)
 	s.fn.Timeout = 14 * time.Second
 	in := s.clone(s.whole())
 	hung := make(chan error)
 	go func() {
-		_, err := in.Invoke(t.Context(), nil, python(`begun.set(); request.connection.recv(1); givenUp.set(); time.sleep(60)`))
+		_, err := in.Invoke(t.Context(), nil, python(`begun.set(); request.connection.recv(1); givenUp.set(); nextBegun.wait()
+try: request.send_response(200); request.send_header("Content-Length", "4"); request.end_headers(); request.wfile.write(b"late")
+finally: wroteLate.set(); time.sleep(60)`))
 		hung <- err
 	}()
 	expect(t, in, `begun.wait(); time.sleep(7)`, "")
@@ -68,7 +70,7 @@ func TestHungRequestDoesNotEndItsNeighbours(t *testing.T) {
 	if err := <-hung; !errors.Is(err, runtime.ErrLeftRunning) {
 		t.Errorf("the hung request got %v", err)
 	}
-	expect(t, in, `answer = "later"`, "later")
+	expect(t, in, `nextBegun.set(); wroteLate.wait(); time.sleep(0.2); answer = "its own"`, "its own")
 	in.Stop()
 	<-in.Gone()
 }

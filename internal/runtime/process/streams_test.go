@@ -225,11 +225,15 @@ func TestOneTimeoutDoesNotCostAServerItsStreams(t *testing.T) {
 	s := packaged(t, fn, artifact)
 	in := s.replica(s.whole())
 	open(t, in, getting("/events"))
-	if err := process.JudgeTimeout(in); !errors.Is(err, runtime.ErrTimeout) || !runtime.CostsOneRequest(err) {
-		t.Errorf("the first gave %v", err)
+	err := process.JudgeTimeout(in)
+	if !errors.Is(err, runtime.ErrTimeout) || !runtime.CostsOneRequest(err) {
+		t.Errorf("it gave %v", err)
 	}
-	if err := process.JudgeTimeout(in); errors.Is(err, runtime.ErrLeftRunning) {
+	if errors.Is(err, runtime.ErrLeftRunning) {
 		t.Error("it asks for a successor, which would cut its streams off")
+	}
+	if !errors.Is(err, runtime.ErrCancelled) {
+		t.Error("its pool would not count it, and so would keep a server that answers no request")
 	}
 }
 

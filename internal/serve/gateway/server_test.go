@@ -181,8 +181,6 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 	}
 }
 
-// After a stall, all the requests that have piled up arrive at once. Each copy of
-// their bodies is then in memory together, whether they are served or refused.
 func TestAPostToNoFunctionKeepsItsConnectionOnlyIfItsBodyHasArrived(t *testing.T) {
 	g := New("node", nil, func(string) {}, Options{})
 	head := fmt.Sprintf("%sContent-Length: %d\r\n\r\n", post, len(get))
@@ -204,6 +202,8 @@ func TestFunctionsOwnDateIsKept(t *testing.T) {
 	}
 }
 
+// After a stall, all the requests that have piled up arrive at once. Each copy of
+// their bodies is then in memory together, whether they are served or refused.
 func TestALargeBodyIsNotCopied(t *testing.T) {
 	const size, requests = 500_000, 40
 	request := fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", post, size, make([]byte, size))
