@@ -50,3 +50,23 @@ replaces `BenchmarkControlTraffic`.
 
 `docs/promises.md` did not change. The threat model gives up one thing: a leaked join token can now also pose as the shop to a client
 that resumes a TLS session.
+
+## A second reading, from 04995846
+
+Another model that had written none of the changes read every change to an existing test and its data, up to 37967446. It ran only
+the tests that it changed. These are a model's verdicts. No test was deleted, and the checker did not change.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestHungRequestDoesNotEndItsNeighbours`, `TestCloneTakesRequestsAtOnceUntilTheirTimeout` | [A server with several lanes outlives a timeout](../decisions/failing-instances.md). | They did not show the new risk. Now the hung handler answers while the next request is open, which must get its own answer. One lane still ends the instance. The handler's locks and writes to memory do meet later requests, as a neighbour's would; the manual now says that it goes on. |
+| `TestOneTimeoutDoesNotCostAServerItsStreams` | The pool counts the eight timeouts, and a test in plan/instances holds that. | Weaker: nothing joined the two halves. It now asks for the error that the pool counts. No test takes a real server through all eight. |
+| plan/fencing's data | Two rounds and a last look replace three rounds and a last look. | As strict about the new rule; the rounds of 900 ms keep two of them short of a decision. Who may be fenced is the same. **But a node that is silent for 3 to about 4.5 s was spared, and now is not**, as the changelog says. The test adds the last look's second by itself, so a test in control/fence now checks that it is waited for. |
+| `TestProcessorsFollowTheLoad` | [One processor is kept](../decisions/one-processor.md) until it is over 95% full twice running. | As strict: it holds both sides of the new rule. |
+| `TestALargeSiteSendsFewerMessagesWhileNothingChanges` | 5 messages a second at 136 nodes, for 14. | It still bounds both ways. A dead planner of such a site is noticed about 125 ms later. |
+| agent's `dead-planner` | A site with nearly its share gets no spare rights. | As strict: the same instances, and the same 42 rights. |
+| The soaks | Four keep their workload with `--troubles=false`. The one with the defaults gains troubles. | Harder. None now runs calls without troubles. |
+| `TestSpellingsOfAFunctionsAddress` | The call no longer crosses a socket. | As strict: the same five addresses and results. |
+| The fake `Progress` in control/publish | It says which node has an image. | As strict. It still reports no instance, so it holds no release back. |
+| test/kube, which is new | It repeats `scale` until that succeeds. | **It shows that a total is reached, but not that one command reaches it.** It repeats after any error, and not only after the slow answer that its comment names. Left so. |
+
+The others gained cases, follow renamed calls, or became stricter: a kept request may take two reads and a half, for three and a half.
