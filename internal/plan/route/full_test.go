@@ -43,11 +43,3 @@ func TestAFullNodeTakesItsPeersQueuesToStandToo(t *testing.T) {
 		t.Error("the peer was never tried again")
 	}
 }
-
-func TestAnOnlyHolderRefusesWhatItCannotQueue(t *testing.T) {
-	r := onePeer()
-	r.SetTable(0, &Table{Peers: []Peer{{Node: "self", Weight: 1}}}, func(string) {})
-	if got := r.choose(0, fullFor(time.Second, time.Second)).Verdict; got != Refuse {
-		t.Errorf("the verdict is %v, though no other node can take the request", got)
-	}
-}

@@ -230,6 +230,6 @@ func (b *ballot) hopeful() bool {
 	vacant := noneHere && b.alone
 	// Long requests may have spoken for all of this node's lanes before any of them is overdue.
 	awaited := noneHere && t.SlowRequests && t.NextInstance > 0 && t.NextInstance < b.Budget/2
-	connecting := b.Serves() && len(b.quotes) == 0
+	connecting := len(t.Peers)+len(t.Sites) > 0 && len(b.quotes) == 0
 	return vacant || awaited || connecting || t.Expecting || b.untried || b.Standing && b.HasSpare()
 }
