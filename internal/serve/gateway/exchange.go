@@ -135,6 +135,9 @@ func (x *Exchange) trim() {
 func (x *Exchange) release() {
 	x.trim()
 	x.account.hold(0)
+	if x.upload != nil || x.stream != nil { // a panic has left them open, and no other request may inherit them
+		return
+	}
 	if x.in != x.short {
 		x.dropLongReader()
 	}

@@ -21,7 +21,6 @@ import (
 // A memoryCall is a calls.Direct at the gateway. It is its exchange's stream, from which only the
 // request's body is read and to which only the answer's is written. Neither ever waits.
 type memoryCall struct {
-	net.Conn // nil: an exchange uses only the methods below
 	*calls.Direct
 	from    calls.Conn
 	account account
@@ -34,9 +33,13 @@ type memoryCall struct {
 
 func (m *memoryCall) Read(p []byte) (int, error)     { return m.unread.Read(p) }
 func (*memoryCall) Await() error                     { return nil }
+func (*memoryCall) Close() error                     { return nil }
 func (*memoryCall) CloseWrite() error                { return nil }
 func (*memoryCall) SetDeadline(time.Time) error      { return nil }
+func (*memoryCall) SetReadDeadline(time.Time) error  { return nil }
 func (*memoryCall) SetWriteDeadline(time.Time) error { return nil }
+func (*memoryCall) LocalAddr() net.Addr              { return &net.UnixAddr{} }
+func (*memoryCall) RemoteAddr() net.Addr             { return &net.UnixAddr{} }
 
 func (m *memoryCall) Write(p []byte) (int, error) {
 	if m.refusal = m.Take(len(p)); m.refusal != nil {

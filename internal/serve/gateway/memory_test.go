@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +14,8 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/runtime/exchange"
+	"github.com/forktree/forktree/internal/sys/panics"
 )
 
 func TestACallInMemoryIsAnsweredAndLeavesNothingHeld(t *testing.T) {
@@ -55,4 +58,54 @@ func TestACallInMemoryIsAnsweredAndLeavesNothingHeld(t *testing.T) {
 			t.Errorf("the counts are %+v, and %d bytes are held", ran, g.budget.held.Load())
 		}
 	})
+}
+
+// sendLarge makes a call in memory whose body is too large to be read whole, and gives its exchange to handle.
+func sendLarge(t *testing.T, body []byte, handle func(*Exchange)) error {
+	spec, err := manifest.Parse("forktree.yaml", []byte("{name: f, runtime: process, command: [f], port: 8080, ready: /}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &Server{budget: newBudget(DefaultMemory), log: slog.New(slog.DiscardHandler), handler: func(x *Exchange) {
+		if x.upload != nil {
+			t.Error("the request began with another's upload")
+		}
+		x.encoded = x.encoded[:0]
+		if trouble := x.receiveBody(&spec, sender{}); trouble != nil || x.upload == nil {
+			t.Fatalf("the body is no upload: %v", trouble)
+		}
+		handle(x)
+	}}
+	_, err = s.serveDirect(t.Context(), &calls.Direct{Method: "POST", URI: "/", Host: "f", Body: body, Take: func(int) error { return nil }})
+	return err
+}
+
+func TestACallInMemoryMayBeAnUpload(t *testing.T) {
+	body := bytes.Repeat([]byte("0123456"), exchange.WholeBytes/4)
+	for _, readsAll := range []bool{true, false} {
+		err := sendLarge(t, body, func(x *Exchange) {
+			x.upload.setPatience(uploadPatience)
+			got := bytes.Clone(x.encoded)
+			for more := readsAll; more; {
+				piece, err := x.upload.Next()
+				got, more = append(got, piece...), err == nil
+			}
+			if readsAll && !bytes.Equal(got, body) {
+				t.Errorf("the function read %d other bytes", len(got))
+			}
+			x.endStream()
+			x.answerWithTrailer(abi.Response{Status: http.StatusOK}, nil, nil)
+		})
+		if err != nil {
+			t.Errorf("reading all (%v), the call failed: %v", readsAll, err)
+		}
+	}
+}
+
+func TestAPanicLeavesItsUploadToNoOtherRequest(t *testing.T) {
+	for range 20 {
+		if err := sendLarge(t, make([]byte, 2*exchange.WholeBytes), func(*Exchange) { panic(panics.ErrOnPurpose) }); err != errCallFailed {
+			t.Fatalf("the call ended with %v", err)
+		}
+	}
 }
