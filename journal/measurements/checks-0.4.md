@@ -42,3 +42,27 @@ requests just over the mean left 6, and was not kept.
 The full run at 886e44b2 had one failure: `TestRenewalEndsOnceItsRevisionIsDeletedOrReplaced`, with "a node has removed unused snapshots since it stored this one". It deletes a
 function and then called `publish`, which the purge's fence may rightly refuse. The product only calls that through `release`, which asks again, and now so does the test. It failed
 3 of 720 runs before, and none of 720 after, on the same crowded cores. A second reader found it as strict.
+
+## Pooled buffers, calls in memory and patched releases
+
+A tester who wrote none of these ran real nodes on six cores, from 37967446 on. Every body was made from its request's id, and checked at both ends.
+**No answer was wrong, and no confirmed release was lost.** Errors that the load asked for, by cancelling or by a short timeout, are not counted.
+
+| Trial | Right answers | Other results |
+|---|---|---|
+| Uploads and answers of 20 KB to 1 MB, in HTTP/1.1 and 2, on 4 nodes. A Go function, Go servers in both protocols and Node.js, directly and through a Go function's call. Clients cancel and stall. | 19,382 | 3 panics, 1 500 and 3 502s: see below |
+| The same after the fix, up to 1.4 MB | 9,926 | None |
+| The same with late handlers, on nodes built with `-race` | 12,626 | 59 timeouts, and no race |
+| 1.5% of handlers answer at or after their `timeout`, with 16 lanes | 17,765 | 157 timeouts, and 1 answer cut |
+| Refreshes of 64 MB of data on 6 nodes, with 6 kills during them, 3 rollbacks and a kill of all nodes | 95,179 | Only connections to dead nodes failed |
+| A rolling upgrade of 4 nodes from c03f4e22, two refreshes and a rollback, and two temporary nodes that stop | 16,612 | Only connections to restarting nodes were refused |
+
+The kills were timed, so whether one hit a relay in mid-copy is not known. TLS was not tried.
+29 kinds of call, to a private Go function and to a server, gave the same headers, identity and errors as before 06209f6f. The one
+difference is that a server's short answer with a trailer stated its length.
+
+| Find | Now |
+|---|---|
+| A Go function's call of over 1 MiB to a server with no `max_body_kb` panicked, since a call in memory had no `SetReadDeadline`. | Fixed. It no longer embeds a nil connection, so the compiler finds a missing method. |
+| That panic's exchange went back to the pool with its upload, and another buyer's request got 502. | Fixed. Such an exchange is not used again. |
+| Once, an h2c server's answer was cut, and its healthy instance was replaced for a timeout. | Open, and not reproduced. If a head comes just at the `timeout`, `judgedBody` may give the probe a deadline that has passed. |
