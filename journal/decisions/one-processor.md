@@ -70,6 +70,9 @@ the deadline (78b81b95). With a new buyer for each request on 500 connections, i
 **That misses 1.5 times.** A flood fills a processor, and so pays for several. Each refusal also takes the pool's lock and the router's twice. A client that is over its share
 is held back on purpose, and tried up to three times.
 
+**78b81b95 was then [taken back](fewer-hops.md#left-as-it-is), so that table is not today's.** On two cores of a busy machine, nginx then took 15, 17 and 15 µs, new buyers 106, 128 and 128
+at 1,900 a second, and 5,000 buyers 72, 75 and 70. A function with several holders was not measured.
+
 ## Large bodies, streams and gRPC
 
 Times HAProxy's CPU for the same request, on two cores, as the median of three. The server is in Go, and so gets a connection for each request in HTTP/1, where HAProxy keeps its own.
