@@ -14,6 +14,8 @@ var needs = []struct {
 	{regexp.MustCompile(`^test/faults TestShortSoak`), 6},
 	{regexp.MustCompile(`^test/(bots|netns) `), 4},
 	{regexp.MustCompile(`^internal/lab/(bench|fleet) `), 4},
+	// Six servers warm up at once, and Tomcat must compile a page within the timeout of a request.
+	{regexp.MustCompile(`^test/images TestUnmodifiedServersAreCloned`), 4},
 	// Each of these runs a Kubernetes of three machines.
 	{regexp.MustCompile(`^test/kube Test(ChartClones|Rolling|Restricted)`), 4},
 	// These share their seeds among all the cores that they have.
