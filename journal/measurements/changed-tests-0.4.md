@@ -53,7 +53,7 @@ that resumes a TLS session.
 
 ## A second reading, from 04995846
 
-Another model that had written none of the changes read every change to an existing test and its data, up to 9970b09c. It ran only
+Another model that had written none of the changes read every change to an existing test and its data, up to 569c3f13. It ran only
 the tests that it changed. These are a model's verdicts. No test of 04995846 was deleted, and the checker did not change.
 
 | Test | What changed | Verdict |
@@ -69,6 +69,7 @@ the tests that it changed. These are a model's verdicts. No test of 04995846 was
 | The fake `Progress` in control/publish | It says which node has an image. | As strict. It still reports no instance, so it holds no release back. |
 | `TestNodeThatGoesBackToTheOldReleaseCannotRewriteANewerRecord` | Before its rollback it waits for every node to register, and not for one `status`. | As strict: only its setup changed. |
 | `TestAnOnlyHolderRefusesWhatItCannotQueue` | It came and went with 78b81b95. | Right: a fault test failed, and the product was changed back. |
+| `TestUnmodifiedServersAreCloned` | It gets four cores, for two. | The same assertions, with more room: it no longer shows that six servers can warm up at once on two cores. |
 | test/kube, which is new | It repeats `scale` until that succeeds. | **It shows that a total is reached, but not that one command reaches it.** It repeats after any error, and not only after the slow answer that its comment names. Left so. |
 
 The others gained cases, follow renamed calls, or became stricter: a kept request may take two reads and a half, for three and a half.
