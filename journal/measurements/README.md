@@ -2,6 +2,7 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
+- [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls
 - [changed-tests-0.4](changed-tests-0.4.md): a model's second reading of the tests that changed for 0.4
 - [checks-0.4](checks-0.4.md): the promises and a tester's finds, after the speed work
 - [onsale-servers-0.4](onsale-servers-0.4.md): the on-sale in three languages and a step, in turn with c03f4e22, and where the time goes
