@@ -3,6 +3,8 @@
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
 - [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls
+- [full-size-0.4](full-size-0.4.md): where the time goes on 200 machines, with weights and scarce rights: the sale, a lost site and the shop
+- [shop-32-on-machines-0.4](shop-32-on-machines-0.4.md): the shop and a lost site on 32 machines
 - [changed-tests-0.4](changed-tests-0.4.md): a model's second reading of the tests that changed for 0.4
 - [checks-0.4](checks-0.4.md): the promises and a tester's finds, after the speed work
 - [onsale-servers-0.4](onsale-servers-0.4.md): the on-sale in three languages and a step, in turn with c03f4e22, and where the time goes
