@@ -16,6 +16,7 @@ lasted 100 s. Each seed was new and ran once, and these are all the runs.
 | 9970b09c | `leads` | 13208 | 8,929 | 3 | 1 | Held |
 | 9970b09c | `drains` | 13209 | 7,994 | 10 | 9 | Held |
 | 9970b09c | `shop-calm` | 13210 | 14,529 | 7 | 185 | Held |
+| 569c3f13 | `external`, with fencing | 13212 | 48,570 | 34 | 167 | Held |
 
 Seven faults of each shop are short freezes in its set-up. The judge caught every record that was spoilt to test it; `servers` has none.
 In `fence`, a frozen node and a killed one were both powered off after 3.4 s, and the nodes that had to be spared were.
