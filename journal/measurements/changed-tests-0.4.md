@@ -73,3 +73,14 @@ the tests that it changed. These are a model's verdicts. No test of 04995846 was
 | test/kube, which is new | It repeats `scale` until that succeeds. | **It shows that a total is reached, but not that one command reaches it.** It repeats after any error, and not only after the slow answer that its comment names. Left so. |
 
 The others gained cases, follow renamed calls, or became stricter: a kept request may take two reads and a half, for three and a half.
+
+A third model, which also wrote none of them, read the files that had lost lines, and ran nothing. It found no limit or seed loosened.
+
+| File | Verdict |
+|---|---|
+| test/upgrade's `rolling_test.go` | The same assertions, but **narrower:** it no longer meets a rollback before every node has registered, and its wait no longer runs `status`. |
+| test/cost's `native_test.go` | The same measurement, but nginx has 2,048 connections for 512 and strips the path's prefix. Older figures may not compare. |
+| The checkout's `payment.go` | As heavy, unless the provider sends `locked_ms`. It then fails payments without a call. |
+| `soak_test.go` | The same seed, length and rate. It did not check whether the verdict excuses more under troubles. |
+| `ledger.pml` | Broader. Its planted flaws have two nodes, so none tries the guard for a third. |
+| `site_test.go`, `web_test.go`, `layers_test.go` | As strict, or stricter. |
