@@ -14,11 +14,11 @@ type LoggedEvent struct {
 }
 
 // FirstCopy tells how a node first got an image, from one function's events in
-// order of time. It is nil if the node began to fetch none before end. Times count from zero.
+// order of time. It is nil if the node began to fetch none before end, but may be whole later. Times count from zero.
 func FirstCopy(node, site string, events []LoggedEvent, zero time.Time, end time.Duration) (h *Holder) {
 	for _, e := range events {
 		at := e.Time.Sub(zero)
-		if e.LoggedBy != node || at >= end {
+		if e.LoggedBy != node || at >= end && e.Kind != event.FetchDone {
 			continue
 		}
 		switch {
@@ -26,7 +26,7 @@ func FirstCopy(node, site string, events []LoggedEvent, zero time.Time, end time
 			h = &Holder{Node: node, Site: site, Parent: e.Parent, Mode: e.Mode, StartS: Seconds(at)}
 		case h == nil, h.WholeS != 0 && e.Kind != event.InstanceReady:
 		case e.Kind == event.FetchDone:
-			h.Parent, h.Mode, h.WholeS = e.Parent, e.Mode, Seconds(at)
+			h.Parent, h.Mode, h.WholeS, h.Fed = e.Parent, e.Mode, Seconds(at), e.Fed
 		case e.Kind != event.Placed: // those are about other nodes
 			h.Note(e.Kind, at)
 		}

@@ -153,6 +153,8 @@ type Holder struct {
 	FirstByteS   float64 `json:"first_byte_s,omitempty"`
 	WorkingSetS  float64 `json:"working_set_s,omitempty"`  // a lazy clone would have answered in time
 	FirstAnswerS float64 `json:"first_answer_s,omitempty"` // its first instance was ready
+
+	Fed string `json:"fed,omitempty"` // who fed its copy, and what that waited for
 }
 
 // A ScaleOut is the result of one explicit request.

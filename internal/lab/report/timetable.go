@@ -74,6 +74,7 @@ func writeTimeTable(s *scenario.Scenario, r *Report, o Observations, losses Loss
 		t.say("The slowest phase was \"%s\". This is its last tenth.", slowest.name)
 		t.writeStragglers(slowest.tail(), slowest.doneS, "Done", func(node string) string { return t.moment(slowest.doneS[node]) })
 	}
+	t.writeLastCopies()
 	return t.String()
 }
 

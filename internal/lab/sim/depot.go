@@ -201,6 +201,10 @@ func (img *image) progressed() {
 		return
 	}
 	img.whole, img.lastUse = true, n.now
+	fed := ""
+	if img.steering != nil {
+		fed = img.steering.Account()
+	}
 	img.stopFetching()
 	n.copiesChanged(img.snapshot)
 	if img == n.caching {
@@ -211,7 +215,7 @@ func (img *image) progressed() {
 	if img.purpose.Awaited() && img.pins == 0 {
 		img.awaitedUntil = n.now + firstCloneWait
 	}
-	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began}
+	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began, Fed: fed}
 	most := 0.0
 	for from, bytes := range img.received {
 		if slices.Contains(img.feed.Peers, from.name) {

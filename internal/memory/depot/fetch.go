@@ -224,7 +224,9 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	after := d.client.Received.Totals()[img.ID()]
 	d.mu.Lock()
 	done.Parent = topSender(before, after, e.feed.Peers)
-	done.Mode = mode(e.lazy)
+	if done.Mode = mode(e.lazy); e.fetch != nil {
+		done.Fed = e.fetch.Account()
+	}
 	if e.lazy && e.fetch != nil {
 		done.Reason = fmt.Sprint("a fault took ", e.fetch.FaultTime().Round(time.Millisecond/10))
 	}

@@ -144,6 +144,16 @@ func (f *Fetch) Follow(feed source.Feed) {
 // it has brought none. The code is timed too, so it is known before a clone starts.
 func (f *Fetch) FaultTime() time.Duration { return f.faults.recent(f.image.Has) }
 
+// Account is the machine's, once Run has returned.
+func (f *Fetch) Account() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.machine == nil {
+		return ""
+	}
+	return f.machine.Account()
+}
+
 // Run returns when the sink is whole, or cannot become so. By then every
 // connection is closed and the slot is free.
 func (f *Fetch) Run(ctx context.Context) error {

@@ -57,6 +57,7 @@ type Machine struct {
 	suspectUntil map[string]time.Duration
 	strikes      map[string]int
 
+	account     account
 	actions     []Action
 	ended       bool
 	lastParents []string
@@ -67,7 +68,7 @@ func New(config Config, now time.Duration) *Machine {
 	m := &Machine{
 		config: config, random: rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(config.Self))), 0)),
 		now: now, lastTick: now, chunks: newChunks(config),
-		suspectUntil: map[string]time.Duration{}, strikes: map[string]int{},
+		suspectUntil: map[string]time.Duration{}, strikes: map[string]int{}, account: account{began: now, from: map[string]int{}},
 	}
 	m.Follow(now, config.Feed)
 	return m
@@ -139,6 +140,7 @@ func (m *Machine) Received(now time.Duration, id ConnID, chunk int) {
 	if c != nil && c.serving() {
 		c.deliver(m.awake, chunk)
 		c.has.Add(chunk)
+		m.account.from[c.node]++
 		c.delivered, c.proved = c.delivered+1, true
 		if m.replaces(c) {
 			m.rescued(&m.orphan, c)
@@ -181,6 +183,7 @@ func (m *Machine) Tick(now time.Duration) {
 	for _, c := range slices.Clone(m.conns) {
 		m.checkSilence(c)
 	}
+	m.charge(tick)
 	m.judgeRate(tick)
 	m.advance()
 	m.recount()
@@ -253,6 +256,7 @@ func (m *Machine) hear(now time.Duration, id ConnID) *conn {
 
 func (m *Machine) open(c *conn) *conn {
 	m.lastID++
+	m.account.dials++
 	c.id, c.opened, c.heard, c.heardAt = m.lastID, m.awake, m.awake, m.now
 	m.conns = append(m.conns, c)
 	m.emit(c.action(Open))
