@@ -11,6 +11,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -36,15 +37,16 @@ func LoadWithImage(path, image string) (Function, error) {
 	if err != nil {
 		return Function{}, err
 	}
-	return parse(path, text, image)
+	return parse(path, filepath.Dir(path), text, image)
 }
 
 var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
 
 // Parse reads and validates a manifest. Errors start with "path:line:".
-func Parse(path string, text []byte) (Function, error) { return parse(path, text, "") }
+func Parse(path string, text []byte) (Function, error) { return parse(path, "", text, "") }
 
-func parse(path string, text []byte, image string) (Function, error) {
+// parse reads the files that the manifest names from dir, unless that is empty.
+func parse(path, dir string, text []byte, image string) (Function, error) {
 	document, err := onlyDocument(text)
 	if err != nil {
 		return Function{}, syntaxError(path, text, err)
@@ -66,6 +68,9 @@ func parse(path string, text []byte, image string) (Function, error) {
 	f.BodyLimitSet = lines["max_body_kb"] != 0
 	if f.Cloned() && lines["min"] == 0 { // a clone starts in time for the first request
 		f.Min, f.KeepsReplica = 0, true
+	}
+	if err == nil && dir != "" {
+		err = f.WaitingRoom.readPage(dir)
 	}
 	if err == nil {
 		err = f.Validate()
@@ -132,6 +137,7 @@ func settingsOf(f *Function) settings {
 		"priority":        &f.Priority,
 		"protocol":        &f.Protocol,
 		"rate_limit":      &f.RateLimit,
+		"waiting_room":    &f.WaitingRoom,
 		"quota":           &f.Quota,
 		"min":             &f.Min,
 		"every_site":      &f.EverySite,
@@ -233,6 +239,10 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 		return err
 	case *Cloning:
 		return lines.decodeClone(key, node, target)
+	case *WaitingRoom:
+		return lines.decodeWaitingRoom(key, node, target)
+	case moment:
+		return target.decode(key, node)
 	case age:
 		return target.decode(key, node)
 	case laneCount:

@@ -56,6 +56,8 @@ type Function struct {
 	// journal/decisions/fair-admission.md.
 	RateLimit int `json:"rate_limit,omitempty"` // requests a second from one client at one node; 0 is no limit
 
+	WaitingRoom WaitingRoom `json:"waiting_room,omitzero"`
+
 	Quota int `json:"quota"` // most instances in the whole fleet
 	Min   int `json:"min"`   // instances kept when there is no traffic
 	// Priority says who gets room, memory, cores and links when they are short: the higher.
@@ -162,7 +164,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 func (f *Function) TakeScaling(from Function) {
 	f.Quota, f.Min, f.Idle, f.EverySite = from.Quota, from.Min, from.Idle, from.EverySite
 	f.Hosts, f.RateLimit, f.KeepsReplica = from.Hosts, from.RateLimit, from.KeepsReplica
-	f.Priority, f.Private = from.Priority, from.Private
+	f.Priority, f.Private, f.WaitingRoom = from.Priority, from.Private, from.WaitingRoom
 }
 
 // Alongside returns f with limits and calls that also suit a request that the other
@@ -277,6 +279,7 @@ func (f Function) Validate() error {
 	f.validateHosts(require)
 	f.validateStreams(require)
 	f.validateMetrics(require)
+	f.validateWaitingRoom(require)
 	f.validateSecrets(require)
 	validateSample := func(key string, r Request) {
 		require(methodPattern.MatchString(r.Method), key+".method", "%q is not a method such as GET or POST", r.Method)

@@ -38,6 +38,8 @@ func eachKey(t *testing.T, visit func(key string, p property, target any, line f
 				walk(key+":\n  ", p, inner)
 			} else if cloning, ok := parser[key].(*Cloning); ok {
 				walk(key+":\n  ", p, cloneSettings(cloning))
+			} else if room, ok := parser[key].(*WaitingRoom); ok {
+				walk(key+":\n  ", p, waitingRoomSettings(room))
 			}
 		}
 	}

@@ -153,7 +153,7 @@ func Run(ctx context.Context, config Config) error {
 	n.Hosts.Own, _, _ = net.SplitHostPort(n.advertised(n.GatewayListen))
 	n.gateway = gateway.New(n.Name, n.mesh, n.loop.requested, gateway.Options{
 		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
-		StreamMemory: n.StreamMemoryMB << 20, Passes: n.passes(),
+		StreamMemory: n.StreamMemoryMB << 20, Passes: n.passes(), CookieSecrets: identity.CookieSecrets(n.Token, n.FormerToken),
 	})
 	n.drainer = &drainer{
 		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,

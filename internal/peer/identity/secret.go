@@ -44,6 +44,15 @@ func PassKey(joinToken string) []byte { return derive(joinToken, "rehearsal pass
 // TicketSecret yields the keys of the gateways' TLS session tickets.
 func TicketSecret(joinToken string) []byte { return derive(joinToken, "session tickets", 32) }
 
+// CookieSecrets sign buyers' cookies. Those from under the former token, if there is one, stay good.
+func CookieSecrets(joinToken, formerToken string) [][]byte {
+	secrets := [][]byte{derive(joinToken, "cookies", 32)}
+	if formerToken != "" {
+		secrets = append(secrets, derive(formerToken, "cookies", 32))
+	}
+	return secrets
+}
+
 // StorageKey returns the key that wraps those of a cluster's stored snapshots.
 func StorageKey(joinToken string) [32]byte {
 	return [32]byte(derive(joinToken, "stored snapshots", 32))

@@ -83,7 +83,7 @@ func (x *Exchange) write(body []byte) error {
 // it drops any that HTTP forbids, or that do not pass through.
 func (x *Exchange) beginHead(r abi.Response, own []abi.Field) {
 	x.addStatus(r.Status)
-	typed, dated := x.addFunctionsFields(r.Header)
+	typed, dated := x.addFunctionsFields(x.addCookies(r.Header))
 	for _, field := range own {
 		x.addField(field.Name, field.Value)
 	}

@@ -70,6 +70,7 @@ type Exchange struct {
 	ownTraceparent bool        // see setTraceparent
 	call           *calls.Call // nil for a client's request
 
+	cookies []string    // for the answer; see setCookie
 	trailer []abi.Field // of a body that was read whole
 	upload  *upload     // nil unless the request goes on beyond encoded
 	stream  *openStream // nil unless the exchange counts in room, and not in the budget
@@ -119,7 +120,7 @@ func (x *Exchange) refusal() *problem {
 
 // trim lets go of what one large request or answer has made grow.
 func (x *Exchange) trim() {
-	x.uri, x.host, x.trailer = "", "", nil
+	x.uri, x.host, x.trailer, x.cookies = "", "", nil, x.cookies[:0]
 	if cap(x.encoded) > keptBuffer {
 		x.dropEncoded()
 	}
