@@ -37,7 +37,7 @@ func TestEachBrowserHasAnAddressAndAConnectionOfItsOwn(t *testing.T) {
 	var mu sync.Mutex
 	requests, keys := map[string]int{}, map[string]map[string]bool{}
 	f.misbehave = func(_ string, _ http.ResponseWriter, r *http.Request) bool {
-		if r.ProtoMajor != 2 || r.TLS.Version != tls.VersionTLS13 || r.TLS.DidResume {
+		if r.ProtoMajor != 2 || r.TLS.Version != tls.VersionTLS13 || r.TLS.DidResume || r.TLS.CurveID != tls.X25519MLKEM768 {
 			t.Errorf("a request came by %s, with %+v", r.Proto, r.TLS)
 		}
 		key, _ := r.TLS.ExportKeyingMaterial("test", nil, 16)
@@ -95,5 +95,49 @@ func TestBrowsersAvoidADeadNodeAndComeBack(t *testing.T) {
 	during, after := outage(t, f, 1, func() { f.servers["s0-n0"].Close() }, func() { f.serve("s0-n0", f.job.Gateways["s0-n0"][len("http://"):]) })
 	if got := entries(during); got["s0-n1"] != len(during) || entries(after)["s0-n0"] == 0 {
 		t.Errorf("buyers entered at %v during the outage, and at %v after it", got, entries(after))
+	}
+}
+
+func TestABrowserSendsWithinItsWindowsAndReadsHeadsOfManyFrames(t *testing.T) {
+	f := newFleet(t, "[2]", "rps: [[0, 20], [1, 20]], buyers: {requests: 4, think_s: 0.001}")
+	f.forBrowsers()
+	f.job.Scenario.Functions[0].RequestKB = 1500
+	f.misbehave = func(_ string, w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusEarlyHints)
+		w.Header().Set("Padding", strings.Repeat("~", 50<<10))
+		return false
+	}
+	f.start()
+	if result, _ := f.run(nil); result.Good != result.Offered || result.Offered < 5 {
+		t.Errorf("%d of %d requests were good", result.Good, result.Offered)
+	}
+}
+
+func TestABrowserTakesNoWrongOrShortAnswerAndGivesUpOnSilence(t *testing.T) {
+	f := newFleet(t, "[2]", "rps: [[0, 100], [1, 100]], buyers: {requests: 3, think_s: 0.01}")
+	f.forBrowsers()
+	f.job.Patience = 2 * time.Second
+	var seen atomic.Int64
+	f.misbehave = func(_ string, w http.ResponseWriter, r *http.Request) bool {
+		switch seen.Add(1) {
+		case 10:
+			w.Write([]byte("{}"))
+		case 20:
+			w.Header().Set("Content-Length", "100000")
+			w.Write(f.answer(r))
+		case 30:
+			<-r.Context().Done()
+		default:
+			return false
+		}
+		return true
+	}
+	f.start()
+	_, records := f.run(nil)
+	wrong := count(records, func(r load.Record) bool { return r.Verdict == load.Incorrect })
+	broken := count(records, func(r load.Record) bool { return r.Transport == load.Broken })
+	silent := count(records, func(r load.Record) bool { return r.Transport == load.TimedOut })
+	if wrong != 1 || broken != 1 || silent == 0 {
+		t.Errorf("%d were wrong, %d broken and %d unanswered", wrong, broken, silent)
 	}
 }

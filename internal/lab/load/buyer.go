@@ -27,9 +27,8 @@ type buyer struct {
 	moved   bool          // it has left the queue of a silent node
 	starved bool          // it waited because the generator was out of descriptors
 
-	browser    *browser // nil in a scenario with none
-	redials    int
-	redialedAt time.Duration
+	browser *browser // nil in a scenario with none
+	redials int
 }
 
 // request varies the quantity, so that an answer meant for another buyer is
@@ -223,7 +222,7 @@ func (g *generator) score(b *buyer, r *Record) {
 		return
 	}
 	if b.browser != nil {
-		g.browsers.scored(b.browser)
+		g.browserScored(b.browser)
 	}
 	latency := r.Done - b.Due
 	g.summary.Tally.Add(b.Function, b.Site, b.Due, latency, outcome)

@@ -272,6 +272,11 @@ func (g *generator) expire(now time.Duration) {
 			g.abandon(c, TimedOut, errNoAnswer)
 		}
 	}
+	if g.browsers != nil {
+		for _, l := range g.browsers.lines {
+			g.expireLine(l, now)
+		}
+	}
 	for _, n := range g.fleet.nodes {
 		n.queue = slices.DeleteFunc(n.queue, func(b *buyer) bool {
 			if now < min(b.due+g.job.Patience, g.end) {

@@ -45,13 +45,9 @@ func serve(ctx context.Context, in *json.Decoder, out *json.Encoder) (*Summary, 
 	}
 	job.ownProcess = true
 	// With more threads or a tighter heap, the collector of this small, busy process would
-	// cost more than its requests do. Browsers' handshakes need more cores, and a large heap.
-	if job.Scenario != nil && job.Scenario.HasBrowsers() {
-		debug.SetGCPercent(200)
-	} else {
-		runtime.GOMAXPROCS(2)
-		debug.SetGCPercent(400)
-	}
+	// cost more than its requests do.
+	runtime.GOMAXPROCS(2)
+	debug.SetGCPercent(400)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	start := func() (time.Time, error) {

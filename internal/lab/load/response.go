@@ -10,7 +10,7 @@ import (
 // maxResponseBytes is far above any checkout's answer.
 const maxResponseBytes = 1 << 20
 
-// A response is the little that the generator needs of an HTTP/1.1 response.
+// A response is the little that the generator needs of a response.
 // Its slices point into the bytes it was parsed from.
 type response struct {
 	status                        int
@@ -85,7 +85,10 @@ func (r *response) parseField(line []byte) error {
 	if !ok || len(name) == 0 || name[0] == ' ' || name[0] == '\t' {
 		return fmt.Errorf("bad header line %.40q", line)
 	}
-	value = bytes.TrimSpace(value)
+	return r.takeField(name, bytes.TrimSpace(value))
+}
+
+func (r *response) takeField(name, value []byte) error {
 	is := func(want string) bool { return len(name) == len(want) && bytes.EqualFold(name, []byte(want)) }
 	once := func(field *[]byte) {
 		r.repeatedHeader = r.repeatedHeader || *field != nil

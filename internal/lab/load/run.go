@@ -30,6 +30,8 @@ const (
 	refillBefore, refillDuring = 64, 4
 	// spareDescriptors are left to the rest of the process.
 	spareDescriptors = 100
+	// browserRate is how many requests a second one generator's browsers may make. In a ramp most begin with a handshake.
+	browserRate = 1600
 
 	never = time.Duration(math.MaxInt64 / 2)
 )
@@ -56,7 +58,7 @@ type generator struct {
 
 	site siteWatch
 
-	browsers      *browsers // if the scenario has any, they stand in for the poller
+	browsers      *browsers // nil in a scenario with none
 	poller        *poller
 	conns         map[int32]*conn
 	open          int
@@ -177,15 +179,16 @@ func allowedConnections() int {
 	return max(int(min(limit.Cur, 1<<17))-spareDescriptors, 1)
 }
 
-// ProcessesFor is how many generators must share a scenario's whole traffic, so that each has descriptors for its browsers.
+// ProcessesFor is how many generators must share a scenario's whole traffic, so that each has descriptors and time for its browsers.
 func ProcessesFor(s *scenario.Scenario) int {
-	var connections float64
+	var connections, rate float64
 	for _, f := range s.Functions {
 		if habit := f.Traffic.Buyers; habit.Requests > 0 {
 			connections += f.Traffic.PeakRate() * (min(habit.Think, s.Duration()) + backlog).Seconds()
+			rate += f.Traffic.PeakRate()
 		}
 	}
-	return 1 + int(connections/(0.75*float64(allowedConnections())))
+	return 1 + int(max(connections/(0.75*float64(allowedConnections())), rate/browserRate))
 }
 
 func (g *generator) now() time.Duration { return time.Since(g.created) }
@@ -259,18 +262,20 @@ func (g *generator) until(ctx context.Context, done func() bool) error {
 
 // listen sleeps until there is work, and takes in all that nodes had sent by the time that it returns.
 func (g *generator) listen() (now time.Duration) {
+	var lines map[int32]*line
 	if g.browsers != nil {
-		g.browsers.wait(g.nextWake() - g.now())
-		return g.now()
+		lines = g.browsers.lines
 	}
 	g.poller.wait(g.nextWake() - g.now())
 	now = g.now()
-	for more, left := true, len(g.conns); more && left >= 0; left -= len(g.poller.events) {
+	for more, left := true, len(g.conns)+len(lines); more && left >= 0; left -= len(g.poller.events) {
 		var events []unix.EpollEvent
 		events, more = g.poller.ready()
 		for _, e := range events {
 			if c := g.conns[e.Fd]; c != nil {
 				g.handle(c, e.Events)
+			} else if l := lines[e.Fd]; l != nil {
+				g.handleLine(l, e.Events)
 			}
 		}
 	}
@@ -357,7 +362,7 @@ func (g *generator) reportProgress(now time.Duration) {
 // shutDown records whatever an interrupted run still had in flight.
 func (g *generator) shutDown() error {
 	if g.browsers != nil {
-		g.browsers.shutDown()
+		g.stopBrowsers()
 	}
 	for _, c := range g.conns {
 		if g.close(c); c.buyer != nil {
