@@ -209,6 +209,7 @@ func (s summary) print(w io.Writer) error {
 	row("If a sale opened", "%s", s.readiness)
 	row("Requests", "%d answered, %d refused and %d failed since the nodes started", s.Requests.Answered, s.Requests.Refused, s.Requests.Failed)
 	row("Times", "deadline %v, timeout %v, idle %v", fn.Deadline, fn.Timeout, fn.Idle)
+	row("Affinity", "%s", fn.Affinity)
 	row("Idempotent", "%t", fn.Idempotent)
 	row("Sample", "%s %s", fn.Sample.Method, fn.Sample.Path)
 	row("Environment", "%s", strings.Join(slices.Sorted(maps.Keys(fn.Env)), ", "))

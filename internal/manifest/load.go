@@ -136,6 +136,7 @@ func settingsOf(f *Function) settings {
 		"metrics":         &f.Metrics,
 		"priority":        &f.Priority,
 		"protocol":        &f.Protocol,
+		"affinity":        &f.Affinity,
 		"rate_limit":      &f.RateLimit,
 		"waiting_room":    &f.WaitingRoom,
 		"quota":           &f.Quota,

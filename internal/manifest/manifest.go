@@ -19,6 +19,9 @@ import (
 // RuntimeWasm names the WebAssembly runtime.
 const RuntimeWasm = "wasm"
 
+// The values of Function.Affinity. An empty one is none.
+const AffinityNone, AffinityCookie = "none", "cookie"
+
 // MaxGrace leaves a scale-out or a drain time to replace an instance within its 30 s.
 const MaxGrace = 20 * time.Second
 
@@ -57,6 +60,10 @@ type Function struct {
 	RateLimit int `json:"rate_limit,omitempty"` // requests a second from one client at one node; 0 is no limit
 
 	WaitingRoom WaitingRoom `json:"waiting_room,omitzero"`
+
+	// With a cookie, what a program keeps in memory for a buyer is found again. It is off because a bound buyer waits for one instance,
+	// perhaps in another site. Turn it on for sessions in memory, and for socket.io. See journal/decisions/affinity.md.
+	Affinity string `json:"affinity,omitempty"`
 
 	Quota int `json:"quota"` // most instances in the whole fleet
 	Min   int `json:"min"`   // instances kept when there is no traffic
@@ -171,6 +178,9 @@ func (f *Function) TakeScaling(from Function) {
 // revision may turn out to serve.
 func (f Function) Alongside(other Function) Function {
 	f.Idempotent = f.Idempotent && other.Idempotent
+	if other.Affinity == AffinityCookie {
+		f.Affinity = AffinityCookie
+	}
 	f.Timeout = max(f.Timeout, other.Timeout)
 	if other.LimitsBodies() && (!f.LimitsBodies() || other.MaxBodyBytes < f.MaxBodyBytes) {
 		f.MaxBodyBytes, f.BodyLimitSet = other.MaxBodyBytes, true
@@ -246,6 +256,7 @@ func (f Function) Validate() error {
 	require(f.Min >= 0 && f.Min <= f.Quota, "min", "must be from 0 to the quota, %d", f.Quota)
 	require(f.Priority >= -maxPriority && f.Priority <= maxPriority, "priority", "must be from %d to %d", -maxPriority, maxPriority)
 	f.validateCalls(require)
+	require(slices.Contains([]string{"", AffinityNone, AffinityCookie}, f.Affinity), "affinity", "%q is unknown; use %s or %s", f.Affinity, AffinityCookie, AffinityNone)
 	require(f.RateLimit >= 0 && f.RateLimit <= 1_000_000, "rate_limit", "must be from 0, for no limit, to 1000000")
 	require(f.Deadline >= time.Millisecond, "deadline", "must be at least 1ms")
 	require(f.Timeout >= f.Deadline, "timeout", "must be at least the deadline, %v", f.Deadline)

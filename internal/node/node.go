@@ -154,6 +154,7 @@ func Run(ctx context.Context, config Config) error {
 	n.gateway = gateway.New(n.Name, n.mesh, n.loop.requested, gateway.Options{
 		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
 		StreamMemory: n.StreamMemoryMB << 20, Passes: n.passes(), CookieSecrets: identity.CookieSecrets(n.Token, n.FormerToken),
+		Members: gateway.Members{Locate: n.locate, Unreachable: n.mesh.Unreachable},
 	})
 	n.drainer = &drainer{
 		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,
@@ -255,6 +256,11 @@ func (n *node) dialer(protocol string) func(context.Context, string) (net.Conn, 
 func (n *node) sharesSite(name string) bool {
 	member, listed := n.catalog.View().Member(name)
 	return listed && member.Site == n.Site
+}
+
+func (n *node) locate(name string) (remote, listed bool) {
+	member, listed := n.catalog.View().Member(name)
+	return member.Site != n.Site, listed && !member.Fenced
 }
 
 func (n *node) otherMembers() (names []string) {

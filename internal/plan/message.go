@@ -113,6 +113,8 @@ type Local struct {
 	Capacity int // instances that it has or can have at once
 	// Of Live, Streaming are retired and wait for their streams. Stopping are the other retired ones that have not ended at once.
 	Streaming, Stopping int `cbor:",omitempty"`
+	// Of Ready, Bound have lately served buyers with affinity, and Revisited have had some come back.
+	Bound, Revisited int `cbor:",omitempty"`
 	// Tied says that an instance has lasting streams. Retired for its right, it would serve nobody for all of their grace.
 	Tied bool `cbor:",omitempty"`
 	// Stalled says that a start is overdue, or has just been given up for that. Overdue are those of Live not to count on.

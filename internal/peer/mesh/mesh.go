@@ -77,6 +77,7 @@ type peer struct {
 	conn     *conn   // the newest; either end may have dialled it
 	open     []*conn // all; it is replaced, and never changed
 	dialling bool
+	failed   bool // the last dial did
 	waiting  [][]byte
 	redial   time.Duration
 	dialAt   time.Time
@@ -238,7 +239,7 @@ func (m *Mesh) dial(node string, note []byte) {
 		m.mu.Lock()
 		p.redial = min(maxRedial, max(minRedial, 2*p.redial))
 		p.dialling, p.dialAt = false, time.Now().Add(p.redial)
-		if err != nil {
+		if p.failed = err != nil; p.failed {
 			p.waiting = nil
 		}
 		m.mu.Unlock()

@@ -31,6 +31,7 @@ const CanaryYielded = "the node is full, and the main revision has a queue"
 // An Instance holds a right and room from before its process exists until after that is gone.
 type Instance struct {
 	Process      Process
+	Name         string // as in route.Bond
 	Snapshot     string
 	Lanes        int     // requests that it can have at once
 	Concurrency  float64 // how many of those it really works on at once
@@ -52,6 +53,7 @@ type Instance struct {
 	claims      []Request // direct requests that wait for a lane
 	start
 	health
+	buyers
 }
 
 // A Process is the host's side of an Instance.
@@ -131,6 +133,7 @@ func (p *Pool) Retire(in *Instance, cause Cause, why string) {
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *Instance) bool { return other == in })
 	in.refuseClaims()
+	p.releaseBonds(in)
 	in.Process.Retiring()
 	in.Process.StopIfDone()
 }

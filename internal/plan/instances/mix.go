@@ -168,9 +168,9 @@ func tally(g *pool.Group, in *Instance) {
 func (p *Pool) retireSome(count int, cause Cause, why string, of func(*Instance) bool) int {
 	for _, busy := range []bool{false, true} {
 		for _, in := range p.all {
-			if count > 0 && in.Ready && in.Occupied() == busy && of(in) {
-				p.Retire(in, cause, cmp.Or(in.outdated, why))
-				count--
+			for ; count > 0 && in.Ready && in.Occupied() == busy && of(in); count-- {
+				going := p.insteadOf(in, of)
+				p.Retire(going, cause, cmp.Or(going.outdated, why))
 			}
 		}
 	}
@@ -229,8 +229,10 @@ func (p *Pool) noteMain() {
 }
 
 // TakeIdle returns an instance for one request, or nil.
-func (p *Pool) TakeIdle() *Instance {
-	at := p.nextIdle()
+func (p *Pool) TakeIdle() *Instance { return p.take(p.nextIdle(), true) }
+
+// take gives a lane of the instance at that place in idle. inTurn says that it counts towards the shares of a split.
+func (p *Pool) take(at int, inTurn bool) *Instance {
 	if at < 0 || p.windowFull() {
 		return nil
 	}
@@ -240,7 +242,7 @@ func (p *Pool) TakeIdle() *Instance {
 	if in.Busy < in.Lanes {
 		p.idle = slices.Insert(p.idle, 0, in) // the others take a request first
 	}
-	if p.canary != nil {
+	if p.canary != nil && inTurn {
 		p.turns.Took(p.isCanary(in))
 	}
 	return in

@@ -89,6 +89,7 @@ type Pool struct {
 	canaryAt        time.Duration // a canary that fails to start holds back only itself
 
 	queue   list.List // of *Waiter
+	bonds   int       // those in the queue that have one
 	lined   int       // requests that wait at a busy instance
 	running []running // oldest first
 	shares  fair.Shares

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/chain"
+	"github.com/forktree/forktree/internal/plan/route"
 )
 
 // maxQueue bounds the queue whatever the estimates say.
@@ -18,6 +19,8 @@ const lookAgain = 10 * time.Millisecond
 type Waiter struct {
 	Request Request
 	Rank    chain.Rank
+	Bond    *route.Bond // nil if any instance will do
+	only    *Instance   // that Bond names
 	since   time.Duration
 	place   *list.Element // nil unless it is in the queue
 }
@@ -60,6 +63,7 @@ func (p *Pool) Enqueue(w *Waiter) bool {
 	} else {
 		w.place = p.queue.PushFront(w)
 	}
+	p.countBond(w, 1)
 	p.Reconcile()
 	return true
 }
@@ -79,6 +83,7 @@ func (p *Pool) Dequeue(w *Waiter) bool {
 	}
 	p.queue.Remove(w.place)
 	w.place = nil
+	p.countBond(w, -1)
 	return true
 }
 
@@ -108,8 +113,13 @@ func (p *Pool) Recheck() {
 // Reroute sends up to that many requests back to be routed again, if they wait behind slow ones. The oldest go first.
 func (p *Pool) Reroute(most int) {
 	if p.queue.Len() > 0 && p.ready > 0 && p.Sizer.Standing(p.State()) {
-		for range min(most, p.queue.Len()) {
-			p.grant(nil)
+		for e := p.queue.Front(); e != nil && most > 0; {
+			w := e.Value.(*Waiter)
+			if e = e.Next(); w.only == nil {
+				p.Dequeue(w)
+				w.Request.Grant(nil)
+				most--
+			}
 		}
 	}
 }
@@ -127,7 +137,7 @@ func (p *Pool) Release(in *Instance) {
 func (p *Pool) Offer(in *Instance) {
 	if in.Retired == "" && in.workers == WorkerFree {
 		p.grantClaims(in)
-		for in.Busy < in.Lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split() && p.window() == 0 {
+		for in.Busy < in.Lanes && p.queue.Len() > 0 && p.mayKeepAll() && !p.split() && p.window() == 0 && p.bonds == 0 {
 			in.Busy++
 			p.grant(in)
 		}
@@ -150,7 +160,7 @@ func (p *Pool) Offer(in *Instance) {
 // mayLineUp says whether a busy instance is to be given its next request now.
 func (p *Pool) mayLineUp(in *Instance) bool {
 	return p.queue.Len() > 0 && len(in.claims) == 0 && in.Process.TakesNext() &&
-		p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed() && p.window() == 0
+		p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed() && p.window() == 0 && p.bonds == 0
 }
 
 func (p *Pool) setAlarm() {

@@ -20,7 +20,7 @@ func (p *Pool) retireSurplus(want int) {
 		p.retireSome(p.ready-want, Surplus, p.room.WhyEnd(p.ready), func(in *Instance) bool { return in.ejected })
 	}
 	for p.ready > want && len(p.idle) > 0 {
-		p.Retire(slices.MinFunc(p.idle, byLeastLoss), Surplus, p.room.WhyEnd(p.ready))
+		p.Retire(p.insteadOf(slices.MinFunc(p.idle, byLeastLoss), (*Instance).InService), Surplus, p.room.WhyEnd(p.ready))
 	}
 	if p.mayKeepAll() {
 		return

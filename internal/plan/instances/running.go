@@ -88,6 +88,7 @@ func (p *Pool) Describe() plan.Local {
 	local.Overdue, local.Stalled = p.doubtfulStarts(), p.overdue > 0 || p.host.Now() < p.stalledUntil
 	held, _ := p.olderThan(sizer.HeldAfter())
 	local.Lingering, _ = p.olderThan(tuning.SlowEnd)
+	local.Bound, local.Revisited = p.countBound()
 	local.Failing = p.count((*Instance).isFailing)
 	fill := 0.0
 	for _, in := range p.all {

@@ -22,6 +22,10 @@ func (p *Pool) windowFull() bool { return p.Fleet.LanesEach > 0 && p.lanesInUse(
 
 // serveQueue gives out the lanes that Offer has not.
 func (p *Pool) serveQueue() {
+	if p.bonds > 0 {
+		p.serveBonds()
+		return
+	}
 	for p.queue.Len() > 0 && p.mayKeepAll() {
 		in := p.TakeIdle()
 		if in == nil {

@@ -33,9 +33,10 @@ func outOfTime(budget, deadline, wait time.Duration) bool {
 type Trouble uint8
 
 const (
-	NotRun        Trouble = iota // for any reason but the next two
+	NotRun        Trouble = iota // for any reason but the next three
 	OverShare                    // the client has had its share
 	NotIdempotent                // the request was Repeatable, and the instance's revision does not allow that
+	Elsewhere                    // its bond admits no instance of that node, or its own instance was not free in time
 	MayHaveRun
 )
 
@@ -49,6 +50,7 @@ type Attempts struct {
 	Repeatable bool
 	Rank       chain.Rank
 	Sooner     time.Duration // as in chain.Terms
+	Bond       *Bond         // nil for most
 
 	made   int
 	sentAt time.Duration // when it was last forwarded
@@ -136,6 +138,12 @@ func (a *Attempts) Failed(trouble Trouble) (worst, again bool) {
 		return true, a.Repeatable && fromClient
 	case OverShare:
 		return !a.ran, fromClient
+	}
+	if !fromClient && trouble == Elsewhere { // only the node that a request entered lets its bond give way
+		return true, false
+	}
+	if fromClient && a.Bond != nil && a.Bond.giveWay(trouble) {
+		a.made--
 	}
 	return false, true
 }

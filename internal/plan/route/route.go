@@ -50,6 +50,7 @@ type Prospect struct {
 	FullFor  time.Duration
 	AtLimit  bool // it has all the instances that its rights and room allow, and is not just short of cores
 	Admitted bool // it may join the queue
+	Lacks    bool // its bond admits no instance here
 
 	// See pool.Sizer.
 	Standing, Stranded, Grows bool

@@ -82,7 +82,14 @@ func (s *survey) assignInstances() {
 		return cmp.Or(cmp.Compare(min(b.Ready, 1), min(a.Ready, 1)), cmp.Compare(b.Live, a.Live), moreOpen, emptier)
 	})
 	raise := func(total int, limit func(*surveyed) int) { s.raiseTargets(nodes, total, limit) }
+	keepBound := func(total int) {
+		if s.total(func(n *surveyed) int { return n.Bound }) > 0 {
+			raise(total, func(n *surveyed) int { return min(n.Revisited, n.limit()) })
+			raise(total, func(n *surveyed) int { return min(n.Bound, n.limit()) })
+		}
+	}
 	if s.policy.Automatic() {
+		keepBound(s.want)
 		if s.startsSlowly() || s.hasBusyNeighbours() {
 			raise(s.want, (*surveyed).lasting)
 			raise(s.want, func(n *surveyed) int { return min(n.Live, n.limit()) })
@@ -103,6 +110,7 @@ func (s *survey) assignInstances() {
 	if s.onlyPinned() {
 		return
 	}
+	keepBound(floor)
 	raise(floor, func(n *surveyed) int { return min(n.Live, n.limit()) })
 	// The site may have rights enough, but on other nodes, and no ledger to move them.
 	if s.total(func(n *surveyed) int { return n.Live }) >= s.plan.Outlook.Floor {

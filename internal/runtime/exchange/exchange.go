@@ -15,6 +15,7 @@ import (
 	"io"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/plan/route"
 )
 
 // WholeBytes is the most of a body that anybody waits for in order to pass a message on whole.
@@ -46,6 +47,9 @@ type Request struct {
 
 	// Hints, unless nil, takes the fields of a 103 Early Hints. It never waits, and is not called once there is an Answer or an error.
 	Hints func([]abi.Field)
+
+	// Bond, unless nil, says which instances may have it.
+	Bond *route.Bond
 }
 
 // An Answer is what a function answers. abi.ParseHead reads its head.

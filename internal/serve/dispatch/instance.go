@@ -123,7 +123,7 @@ func (p *Pool) newInstance(source Source) *instance {
 	in.metrics = p.newOwnMetrics(in, source.Function, source.Revision)
 	lanes := source.Function.Lanes()
 	in.Instance = instances.Instance{
-		Process: in, Snapshot: source.Snapshot.String(), PrivateBytes: source.privateBytes(),
+		Process: in, Name: in.ID, Snapshot: source.Snapshot.String(), PrivateBytes: source.privateBytes(),
 		Lanes: lanes, Concurrency: cmp.Or(source.Concurrency, float64(lanes)),
 	}
 	return in

@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/exchange"
@@ -77,9 +78,9 @@ type visit struct {
 func (p *Pool) Exchange(
 	ctx context.Context, client fair.Client, dst []byte, request exchange.Request, startBy time.Time, idempotentOnly bool,
 ) (Answer, error) {
-	in, joined, err := p.acquireFor(ctx, client, startBy)
+	in, joined, err := p.acquireFor(ctx, client, request.Bond, startBy)
 	if err != nil {
-		return Answer{}, err
+		return Answer{}, p.turnedAway(request.Bond, err)
 	}
 	v := visit{on: in, client: client, joined: joined, began: time.Now(), wholeImage: poll.Closed(in.whole)}
 	var s *stream
@@ -256,15 +257,15 @@ func (p *Pool) Reroute(most int) {
 	p.rules.Reroute(most)
 }
 
-// enqueue returns a free instance, or else a place in the queue, or neither if that is full.
-func (p *Pool) enqueue(rank chain.Rank) (*instance, *waiter) {
+// enqueue returns a free instance, or else a place in the queue, or neither if that is full or the bond cannot be kept.
+func (p *Pool) enqueue(rank chain.Rank, bond *route.Bond) (*instance, *waiter) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if in := p.rules.TakeIdle(); in != nil {
+	if in := p.rules.TakeIdleFor(bond); in != nil || !p.rules.Honours(bond) {
 		return instanceOf(in), nil
 	}
 	w := &waiter{granted: make(chan *instance, 1)}
-	w.Request, w.Rank = w, rank
+	w.Request, w.Rank, w.Bond = w, rank, bond
 	waits := false
 	defer func() { // after a panic nobody would be there to take an instance
 		if !waits {
@@ -278,9 +279,9 @@ func (p *Pool) enqueue(rank chain.Rank) (*instance, *waiter) {
 	return nil, w
 }
 
-func (p *Pool) acquire(ctx context.Context, startBy time.Time) (*instance, error) {
+func (p *Pool) acquire(ctx context.Context, bond *route.Bond, startBy time.Time) (*instance, error) {
 	_, rank := calls.TermsOf(ctx)
-	in, w := p.enqueue(rank)
+	in, w := p.enqueue(rank, bond)
 	if in != nil {
 		return in, nil
 	} else if w == nil {

@@ -24,7 +24,7 @@ func TestTimeSpentWithNoInstanceIsNotQuotedAsAWait(t *testing.T) {
 		defer p.Close()
 		p.SetSource(snapshot.ID{}, &Source{Function: manifest.NewCloned("checkout"), Whole: true})
 		for range 3 {
-			go p.acquire(t.Context(), time.Now().Add(time.Minute))
+			go p.acquire(t.Context(), nil, time.Now().Add(time.Minute))
 		}
 		defer time.Sleep(time.Minute) // for those to give up
 		wait := func() time.Duration { wait, _ := p.Outlook(); return wait }

@@ -31,7 +31,7 @@ func TestCallsAreServedAndQuotedAheadOfNewWork(t *testing.T) {
 		served := make(chan string)
 		ask := func(ctx context.Context, name string) {
 			go func() {
-				in, err := p.acquire(ctx, time.Now().Add(time.Minute))
+				in, err := p.acquire(ctx, nil, time.Now().Add(time.Minute))
 				if err != nil {
 					served <- err.Error()
 					return

@@ -41,7 +41,9 @@ func (p *Pool) SetStartable(instances int) {
 
 // acquireFor is acquire within the client's share. Unless it fails, the caller must
 // tell shares when the request leaves.
-func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.Time) (_ *instance, _ *fair.Request, err error) {
+func (p *Pool) acquireFor(
+	ctx context.Context, client fair.Client, bond *route.Bond, startBy time.Time,
+) (_ *instance, _ *fair.Request, err error) {
 	r, held := p.join(client)
 	if held {
 		return nil, nil, p.hold(ctx, client, startBy)
@@ -59,9 +61,9 @@ func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.
 		if in != nil {
 			p.release(in)
 		}
-		p.rules.Abandon(r, err == ErrBusy)
+		p.rules.Abandon(r, err == ErrBusy && p.rules.Honours(bond))
 	}()
-	if in, err = p.acquire(ctx, startBy); err != nil {
+	if in, err = p.acquire(ctx, bond, startBy); err != nil {
 		return nil, nil, err
 	}
 

@@ -37,6 +37,7 @@ type Options struct {
 	Passes  Passes
 	// CookieSecrets are the same on all nodes. The first signs buyers' cookies, and any may have signed one.
 	CookieSecrets [][]byte
+	Members       Members
 	// ClientHeader, where a request has it, tells clients apart in place of their addresses.
 	ClientHeader string
 	Memory       int64           // the size of the Budget; 0 is DefaultMemory

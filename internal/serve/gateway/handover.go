@@ -55,7 +55,7 @@ type handBack struct {
 }
 
 // peerProblems numbers the outcomes on the wire. Add only at the end.
-var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp, overShare, notIdempotent, answerDropped}
+var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp, overShare, notIdempotent, answerDropped, elsewhere}
 
 func (h handOver) appendHeader(dst []byte) []byte {
 	tag := tagOf(int(h.origin), h.repeatable)

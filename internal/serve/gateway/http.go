@@ -130,6 +130,7 @@ func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch
 		}
 		return f.passOn(x, uri, id, whole)
 	}
+	f.bind(x, &head, answer)
 	if answer.Body != nil {
 		relayed = true
 		return f.relay(x, uri, head, answer, own)
@@ -202,7 +203,9 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	ctx, endCall := x.callContext(x.hangUp.ctx, spec.Priority)
 	defer endCall()
 	began := time.Now()
-	answer, trouble := f.place(ctx, x.response, x.outgoing(), route.Client, began.Add(budget), spec.Idempotent && x.upload == nil)
+	request := x.outgoing()
+	request.Bond = f.bondOf(x, spec)
+	answer, trouble := f.place(ctx, x.response, request, route.Client, began.Add(budget), spec.Idempotent && x.upload == nil)
 	took := time.Since(began)
 	f.requestTime.Add(int64(took))
 	f.latencies.record(took, spec.Deadline, trouble == nil)

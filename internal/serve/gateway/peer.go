@@ -66,7 +66,7 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 	if route.Expired(call.budget, lag) {
 		return dispatch.Answer{}, overloaded
 	}
-	request := exchange.Request{Head: call.request, Length: call.length, Upgrade: call.upgrade}
+	request := exchange.Request{Head: call.request, Length: call.length, Upgrade: call.upgrade, Bond: f.bondIn(call.handOver)}
 	request.Hints = func(fields []abi.Field) { mesh.SendInterim(ctx, mesh.EncodeTrailer(fields)) }
 	if g.streams.crowded() && call.expectsStream() && !g.streams.invites(clientOf(call.request)) {
 		return dispatch.Answer{}, overShare

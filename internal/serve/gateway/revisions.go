@@ -17,6 +17,7 @@ type Revision struct {
 	Number   int64
 	Snapshot string
 	InUse    bool   // it is the main one, or the other side of a split
+	Shared   bool   // it has a share of the traffic
 	Metrics  string // as in its manifest
 }
 
@@ -24,6 +25,7 @@ type Revision struct {
 type revisions struct {
 	all    []revision
 	hidden []string // canonical paths
+	split  bool     // two with different snapshots have a share
 }
 
 type revision struct {
@@ -50,6 +52,7 @@ func (f *Function) SetRevisions(listed []Revision, outgoingMetrics ...string) {
 				r.former = old[at].Snapshot
 			}
 		}
+		next.split = next.split || l.Shared && slices.ContainsFunc(next.all, func(o revision) bool { return o.Shared && o.Snapshot != l.Snapshot })
 		next.all = append(next.all, r)
 		if l.InUse && l.Metrics != "" {
 			next.hidden = append(next.hidden, manifest.CanonicalPath(l.Metrics))

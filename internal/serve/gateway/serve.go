@@ -24,7 +24,7 @@ func (f *Function) place(
 	worst, client := overloaded, clientOf(request.Head)
 	var failed dispatch.Answer
 	terms, rank := calls.TermsOf(ctx)
-	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Rank: rank, Sooner: terms.Sooner}
+	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Rank: rank, Sooner: terms.Sooner, Bond: request.Bond}
 	if len(f.spec.Load().Calls) > 0 {
 		ctx = calls.WithDue(ctx, due.Add(-terms.Sooner))
 	}
@@ -60,7 +60,7 @@ func (f *Function) place(
 			worst, failed.Snapshot = trouble, answer.Snapshot
 		}
 		if answer.Gathered != nil {
-			request, body = exchange.Request{Head: answer.Gathered}, nil
+			request, body = exchange.Request{Head: answer.Gathered, Bond: request.Bond}, nil
 		}
 		if !again || body != nil && body.touched.Load() || trouble == overShare && !f.paused(&attempts, f.pause(ctx, client), due) {
 			break
@@ -108,6 +108,8 @@ func (p *problem) kind() route.Trouble {
 		return route.NotIdempotent
 	case p == overShare:
 		return route.OverShare
+	case p == elsewhere:
+		return route.Elsewhere
 	case p.mayHaveRun:
 		return route.MayHaveRun
 	}
@@ -124,6 +126,8 @@ func problemOf(err error) *problem {
 		return overShare
 	case errors.Is(err, dispatch.ErrNotIdempotent):
 		return notIdempotent
+	case errors.Is(err, dispatch.ErrElsewhere):
+		return elsewhere
 	case errors.Is(err, dispatch.ErrHungUp):
 		return hungUp
 	case errors.Is(err, runtime.ErrTimeout):
@@ -139,6 +143,9 @@ func problemOf(err error) *problem {
 func (f *Function) choose(
 	ctx context.Context, client fair.Client, attempts *route.Attempts, due time.Time,
 ) (_ route.Choice, admitted bool) {
+	if attempts.Bond != nil {
+		return f.chooseWithin(ctx, client, attempts, due)
+	}
 	here := f.pool.ProspectFor(ctx, client)
 	if here.Immediate() {
 		return route.AtOnce(here, time.Until(due)), true
@@ -175,7 +182,8 @@ func (f *Function) forward(
 	}
 	f.spilled.Add(1)
 	timeout := time.Until(due) + spec.Timeout + route.ReplyMargin
-	payload, rest, err := f.gateway.peers.Exchange(ctx, to.Node, timeout, request.Body, call.appendHeader(nil), request.Head)
+	header, head := call.withBond(request.Head, attempts.Bond)
+	payload, rest, err := f.gateway.peers.Exchange(ctx, to.Node, timeout, request.Body, header, head)
 	lag := f.gateway.peers.Lag(to.Node)
 	reply := handBack{wait: pool.Never, problem: nodeLost}
 	if errors.Is(err, mesh.ErrNotSent) {
