@@ -25,6 +25,8 @@ var needs = map[string][]string{
 	"numbers-python": {"/usr/bin/gunicorn", "/usr/lib/python3/dist-packages/flask"},
 	"numbers-java":   {"/usr/bin/javac", "/usr/share/java/tomcat10-embed-core.jar", "/usr/share/java/jakarta-annotation-api.jar"},
 	"recipes-node":   {"/usr/bin/node", "/usr/bin/npm"},
+	"cart-node":      {"/usr/bin/node", "/usr/bin/npm"},
+	"cart-java":      {"/usr/bin/javac", "/usr/share/java/tomcat10-embed-core.jar", "/usr/share/java/jakarta-annotation-api.jar"},
 	"shop-node":      {"/usr/bin/node"},
 	"shop-python":    {"/usr/bin/python3"},
 	"shop-java":      {"/usr/bin/javac"},
