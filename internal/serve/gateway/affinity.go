@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/fair"
@@ -173,7 +175,7 @@ func (g *Gateway) reaches(ctx context.Context, node string, patience time.Durati
 // bind adds to an answer's head what ties its buyer to whoever gave it.
 func (f *Function) bind(x *Exchange, head *abi.Response, answer dispatch.Answer) {
 	spec, known := f.spec.Load(), f.revisions.Load()
-	if !f.binds(x, spec) || hasDirective(head.Header, "immutable") { // which is the same for all, and worth a cache's keeping
+	if !f.binds(x, spec) || slices.ContainsFunc(head.Header, isImmutable) { // which is the same for all, and worth a cache's keeping
 		return
 	}
 	if known.split {
@@ -184,43 +186,10 @@ func (f *Function) bind(x *Exchange, head *abi.Response, answer dispatch.Answer)
 	if served == revision && (instance == answer.Instance || spec.Affinity != manifest.AffinityCookie) {
 		return
 	}
-	cookie := bondCookie + spec.Name + "=" + formatBond(served, answer.Instance) + "; Path=/; HttpOnly"
-	if string(abi.RequestField(x.encoded, []byte(forwardedProto))) == "https" {
-		cookie += "; Secure; SameSite=None" // a buyer who comes back from a payment provider's page must bring it
-	}
-	head.Header = append(forOneBuyer(head.Header), abi.Field{Name: "Set-Cookie", Value: cookie})
+	scope := cookieScope{https: string(abi.RequestField(x.encoded, []byte(forwardedProto))) == "https"}
+	x.setPair([]byte(bondCookie+spec.Name+"="+formatBond(served, answer.Instance)), scope, 0)
 }
 
-// directives returns those of Cache-Control.
-func directives(header []abi.Field) (all []string) {
-	for _, field := range header {
-		if strings.EqualFold(field.Name, "Cache-Control") {
-			for directive := range strings.SplitSeq(field.Value, ",") {
-				all = append(all, strings.TrimSpace(directive))
-			}
-		}
-	}
-	return all
-}
-
-func hasDirective(header []abi.Field, name string) bool {
-	return slices.ContainsFunc(directives(header), func(d string) bool { return strings.EqualFold(d, name) })
-}
-
-// forOneBuyer keeps an answer out of shared caches, and leaves what it tells a browser's.
-func forOneBuyer(header []abi.Field) []abi.Field {
-	kept := []string{"private"}
-	for _, directive := range directives(header) {
-		switch name, _, _ := strings.Cut(strings.ToLower(directive), "="); name {
-		case "no-cache":
-			kept = append(kept, name) // without the fields that it may name
-		case "no-store", "no-transform", "must-revalidate", "max-age", "stale-while-revalidate", "stale-if-error":
-			kept = append(kept, directive)
-		}
-	}
-	header = slices.DeleteFunc(header, func(field abi.Field) bool {
-		name := strings.ToLower(field.Name) // a cache that has a field of its own heeds no other
-		return strings.HasSuffix(name, "cache-control") || name == "surrogate-control" || name == "edge-control" || name == "x-accel-expires"
-	})
-	return append(header, abi.Field{Name: "Cache-Control", Value: strings.Join(kept, ", ")})
+func isImmutable(field abi.Field) bool {
+	return strings.EqualFold(field.Name, "Cache-Control") && httpguts.HeaderValuesContainsToken([]string{field.Value}, "immutable")
 }

@@ -44,7 +44,12 @@ func (f *Function) scopeOf(x *Exchange, uri string, from sender) cookieScope {
 
 // setCookie adds a cookie to the answer, unless that is a problem. It lasts for the browser's session if maxAge is 0, and is deleted if that is negative.
 func (x *Exchange) setCookie(s *cookie.Signer, payload []byte, scope cookieScope, maxAge time.Duration) {
-	b := append(s.Append(make([]byte, 0, 256), payload), "; HttpOnly; Path=/"...)
+	x.setPair(s.Append(make([]byte, 0, 256), payload), scope, maxAge)
+}
+
+// setPair is setCookie for a name and a value, as they are sent.
+func (x *Exchange) setPair(pair []byte, scope cookieScope, maxAge time.Duration) {
+	b := append(pair, "; HttpOnly; Path=/"...)
 	if scope.function != "" {
 		b = append(append(b, "function/"...), scope.function...)
 	}
