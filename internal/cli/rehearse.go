@@ -16,10 +16,10 @@ import (
 )
 
 type rehearseOptions struct {
-	plan          rehearsal.Plan
-	requests, out string
-	maxLost       float64
-	onNodes       bool
+	plan           rehearsal.Plan
+	requests, out  string
+	maxLost        float64
+	onNodes, queue bool
 }
 
 func rehearseCommand() *cobra.Command {
@@ -40,6 +40,7 @@ The exit code is 1 if more than --max-lost was lost, or if the load generator
 itself fell behind. Ctrl-C stops the load, and reports on what was sent.`,
 		Example: `  forktree rehearse checkout --from 10 --to 200 --ramp 3s --for 12s
   forktree rehearse checkout --to 2000 --requests orders.jsonl --max-lost 0.5 --json
+  forktree rehearse checkout --to 500 --queue --think 5s --requests purchase.jsonl
   forktree rehearse checkout --to 50000 --on-nodes --out report`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -52,6 +53,9 @@ itself fell behind. Ctrl-C stops the load, and reports on what was sent.`,
 	flags.StringVar(&o.requests, "requests", "", "a `file` of requests to send in turn, in JSON or YAML; - is standard input")
 	flags.DurationVar(&o.plan.Deadline, "deadline", 0, "a later answer is lost (default the manifest's deadline)")
 	flags.IntSliceVar(&o.plan.Accept, "accept", nil, "the function's `statuses` from 400 up that are right answers, such as 409 for sold out")
+	flags.BoolVar(&o.queue, "queue", false, "the rates are of buyers, who keep cookies, wait in the waiting room and send all the requests in turn")
+	flags.DurationVar(&o.plan.Purchase.Think, "think", time.Second, "with --queue, a buyer's pause between two requests")
+	flags.DurationVar(&o.plan.MaxWait, "max-wait", 5*time.Minute, "with --queue, a buyer who is not done so long after coming is lost")
 	flags.Float64Var(&o.maxLost, "max-lost", 0.1, "the `percent` of requests that may be lost")
 	// Nodes can send far more than one machine, and need no way from here to their gateways. It is off because the load then takes
 	// their cores. Turn it on when this machine falls behind. See journal/decisions/rehearsals.md.
@@ -92,6 +96,14 @@ func (o *rehearseOptions) check(cmd *cobra.Command) error {
 	}
 	if !cmd.Flags().Changed("ramp") {
 		o.plan.Ramp = min(o.plan.Ramp, o.plan.For)
+	}
+	switch {
+	case o.queue:
+		o.plan.Purchase.Steps = 1 // until the requests are known
+	case cmd.Flags().Changed("think") || cmd.Flags().Changed("max-wait"):
+		return errors.New("--think and --max-wait need --queue")
+	default:
+		o.plan.Purchase.Think, o.plan.MaxWait = 0, 0
 	}
 	plan := o.plan
 	plan.Deadline = cmp.Or(plan.Deadline, time.Second) // the manifest's is not known yet

@@ -90,6 +90,9 @@ func completePlan(plan rehearsal.Plan, fn manifest.Function) rehearsal.Plan {
 	if len(plan.Requests) == 0 {
 		plan.Samples, plan.Requests = true, append([]manifest.Request{fn.Sample}, fn.Samples...)
 	}
+	if plan.Purchase.Steps > 0 {
+		plan.Purchase.Steps = len(plan.Requests)
+	}
 	for i, request := range plan.Requests {
 		plan.Requests[i] = fn.AsSent(request)
 	}
@@ -156,7 +159,7 @@ func (r *rehearser) perform(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(r.progress, "Rehearsing %s: %s.\n", r.run.Function, r.run.Describe())
-	limit, cancel := context.WithTimeout(ctx, r.run.Plan.For+r.run.Plan.Patience()+rehearsal.Lease)
+	limit, cancel := context.WithTimeout(ctx, r.run.Plan.Length()+r.run.Plan.Patience()+rehearsal.Lease)
 	defer cancel()
 	for shown := time.Duration(0); !r.gather() && poll.Sleep(limit, r.pace); {
 		at := time.Since(r.start)

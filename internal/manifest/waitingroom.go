@@ -34,6 +34,9 @@ type WaitingRoom struct {
 	Page      string        `json:"page,omitempty"` // that file's text
 }
 
+// DefaultWaitingRoom is that of `waiting_room: true`.
+var DefaultWaitingRoom = WaitingRoom{On: true, Idle: defaultPassIdle}
+
 // Exempts reports whether a request never waits. A URI that routers may read in different ways does.
 func (r *WaitingRoom) Exempts(uri string) bool {
 	for _, exempt := range r.Exempt {
@@ -109,7 +112,7 @@ func waitingRoomSettings(r *WaitingRoom) settings {
 
 // decodeWaitingRoom takes true, false or a block of settings.
 func (lines keyLines) decodeWaitingRoom(key string, node *yaml.Node, r *WaitingRoom) error {
-	*r = WaitingRoom{On: true, Idle: defaultPassIdle}
+	*r = DefaultWaitingRoom
 	if node.Kind == yaml.MappingNode {
 		return lines.decode(key, node, waitingRoomSettings(r))
 	}

@@ -71,7 +71,7 @@ func planOf(request *apiv1.BeginRehearsalRequest) (plan rehearsal.Plan, err erro
 }
 
 func (s *Server) passFor(function, holder string, plan rehearsal.Plan) string {
-	return s.config.Rehearsals.Passes.Issue(function, holder, plan.Samples, plan.For+passSlack)
+	return s.config.Rehearsals.Passes.Issue(function, holder, plan.Samples, plan.Length()+passSlack)
 }
 
 // WatchRehearsal implements RehearsalService.

@@ -23,6 +23,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/serve/gateway"
 	"github.com/forktree/forktree/internal/sys/hop"
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
@@ -30,7 +31,8 @@ const (
 	// idPlaceholder in a request's path, header or body stands for a new UUID each time that it is sent.
 	idPlaceholder = "{{id}}"
 	// avoidFor is how long a gateway that takes no connections is passed over, as a load balancer would.
-	avoidFor = time.Second
+	avoidFor   = time.Second
+	roomHeader = "Forktree-Room"
 )
 
 // A Gateway is where requests enter.
@@ -94,11 +96,11 @@ func (c *client) next() (t *target) {
 	return t
 }
 
-// exchange tries another gateway only if it got no connection.
-func (c *client) exchange(ctx context.Context, r manifest.Request) result {
+// exchange tries another gateway only if it got no connection. v is nil unless the request is of a buyer who queues.
+func (c *client) exchange(ctx context.Context, r manifest.Request, v *visit) result {
 	for range c.targets {
 		t := c.next()
-		answer, err := c.exchangeWith(ctx, t, r)
+		answer, err := c.exchangeWith(ctx, t, r, v)
 		op, _ := errors.AsType[*net.OpError](err)
 		switch {
 		case err == nil:
@@ -106,7 +108,7 @@ func (c *client) exchange(ctx context.Context, r manifest.Request) result {
 		case ctx.Err() != nil:
 			return result{outcome: score.Unanswered, why: "no answer"}
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.EADDRNOTAVAIL):
-			return result{score.Failed, "not sent: the generator had no descriptor or port left", true}
+			return result{outcome: score.Failed, why: "not sent: the generator had no descriptor or port left", unsent: true}
 		case op == nil || op.Op != "dial":
 			for errors.Unwrap(err) != nil { // the outer ones name ports, and would each be a kind of their own
 				err = errors.Unwrap(err)
@@ -118,8 +120,11 @@ func (c *client) exchange(ctx context.Context, r manifest.Request) result {
 	return result{outcome: score.Failed, why: "no gateway takes connections"}
 }
 
-func (c *client) exchangeWith(ctx context.Context, t *target, r manifest.Request) (result, error) {
+func (c *client) exchangeWith(ctx context.Context, t *target, r manifest.Request, v *visit) (result, error) {
 	id := uuid.NewString()
+	if v != nil {
+		id = v.id
+	}
 	fill := func(text string) string { return strings.ReplaceAll(text, idPlaceholder, id) }
 	request, err := http.NewRequestWithContext(ctx, r.Method, t.url+fill(r.Path), nil)
 	if err != nil {
@@ -132,13 +137,26 @@ func (c *client) exchangeWith(ctx context.Context, t *target, r manifest.Request
 		}
 	}
 	request.Header.Set(abi.RehearsalHeader, c.job.Pass)
+	if v != nil {
+		request.Header.Set(roomHeader, "queue")
+		if cookie := v.Cookie(); cookie != "" {
+			request.Header.Set("Cookie", strings.Join(append(request.Header.Values("Cookie"), cookie), "; "))
+		}
+	}
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
 	response, err := t.transport.RoundTrip(request)
 	if err != nil {
 		return result{}, err
 	}
 	defer response.Body.Close()
-	return c.judge(response)
+	answer, err := c.judge(response)
+	if header := response.Header; v != nil {
+		answer.reply = purchase.Reply{
+			Instance: header.Get(gateway.InstanceHeader), Waiting: header.Get(roomHeader) == "waiting",
+			RetryAfter: header.Get("Retry-After"), SetCookie: header.Values("Set-Cookie"),
+		}
+	}
+	return answer, err
 }
 
 // bodyOf copies nothing, since thousands of requests may be open with the same large body.

@@ -2,13 +2,12 @@ package rehearsal
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/arrivals"
-	"github.com/forktree/forktree/internal/sys/poll"
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
@@ -31,6 +30,7 @@ type Generator struct {
 
 	mu    sync.Mutex
 	tally *Tally
+	later purchase.Later[*visit]
 }
 
 // Generate starts a generator. When ctx ends it stops at once, and does not count open requests that still had time.
@@ -58,19 +58,36 @@ func (g *Generator) run(ctx context.Context) {
 	times, random := arrivals.Along(job.Plan.curve()), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	open := make(chan struct{}, job.MaxOpen)
 	var requests sync.WaitGroup
-	for number := job.Part; ; number += job.Parts {
-		due, more := times.Next(random, 1/float64(job.Parts))
-		if !more || !poll.Sleep(ctx, time.Until(job.Start.Add(due))) {
-			break
-		}
+	start := func(send func()) bool {
 		select {
 		case open <- struct{}{}:
 			requests.Go(func() {
-				g.send(ctx, client, number, due)
+				send()
 				<-open
 			})
+			return true
 		default:
-			g.count(due, 0, 0, result{score.Failed, fmt.Sprintf("not sent: the generator had %d requests open", job.MaxOpen), true})
+			return false
+		}
+	}
+	step := func(v *visit, due time.Duration) {
+		if !start(func() { g.step(ctx, client, v, due) }) {
+			g.stepped(v, due, 0, tooManyOpen(job.MaxOpen))
+		}
+	}
+	for number := job.Part; ; number += job.Parts {
+		due, more := times.Next(random, 1/float64(job.Parts))
+		if !more {
+			g.bringBack(ctx, forGood, open, step)
+			break
+		}
+		if !g.bringBack(ctx, due, open, step) {
+			break
+		}
+		if job.Plan.Purchase.Steps > 0 {
+			step(g.arrive(due), due)
+		} else if !start(func() { g.send(ctx, client, number, due) }) {
+			g.count(due, 0, 0, tooManyOpen(job.MaxOpen))
 		}
 	}
 	requests.Wait()
@@ -86,7 +103,7 @@ func (g *Generator) send(run context.Context, client *client, number int, due ti
 	ctx, cancel := context.WithDeadline(run, dueAt.Add(plan.Patience()))
 	defer cancel()
 	lag := time.Since(dueAt)
-	r := client.exchange(ctx, plan.Requests[number%len(plan.Requests)])
+	r := client.exchange(ctx, plan.Requests[number%len(plan.Requests)], nil)
 	latency := time.Since(dueAt)
 	if r.outcome != score.Unanswered || latency > plan.Deadline {
 		g.count(due, lag, latency, r)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/arrivals"
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
@@ -36,6 +37,10 @@ type Plan struct {
 	Requests []manifest.Request `json:"requests,omitempty"`
 	Samples  bool               `json:"samples"` // they are the manifest's, and are marked as samples too
 	HTTP2    bool               `json:"http2"`
+
+	// With any Steps, which are the Requests, the rates are of buyers who queue. Each has MaxWait for its wait and its purchase.
+	Purchase purchase.Habit `json:"purchase,omitzero"`
+	MaxWait  time.Duration  `json:"max_wait_ns,omitempty"`
 }
 
 // Validate names the command's flags in its errors.
@@ -53,6 +58,12 @@ func (p Plan) Validate() error {
 		return fmt.Errorf("--deadline must be from 1ms to %v", MaxDeadline)
 	case slices.ContainsFunc(p.Accept, func(status int) bool { return status < 100 || status > 599 }):
 		return errors.New("--accept takes HTTP statuses, such as 404,409")
+	case p.Purchase.Steps < 0 || p.Purchase.Steps > 0 && len(p.Requests) > 0 && p.Purchase.Steps != len(p.Requests):
+		return errors.New("a purchase has a step for each request")
+	case p.Purchase.Think < 0 || p.MaxWait < 0 || p.MaxWait > MaxDuration || p.Purchase.Think > p.MaxWait:
+		return fmt.Errorf("--max-wait must be from 0s to %v, and --think from 0s to that", MaxDuration)
+	case p.Purchase.Steps > 0 && p.buyers() > MaxBuyers:
+		return fmt.Errorf("with --queue, --to and --for may come to %d buyers at most", MaxBuyers)
 	}
 	for i, r := range p.Requests {
 		if err := r.CheckForSending(); err != nil {
@@ -63,7 +74,23 @@ func (p Plan) Validate() error {
 }
 
 // Patience is how long after it was due a request is given up.
-func (p Plan) Patience() time.Duration { return p.Deadline + 5*time.Second }
+func (p Plan) Patience() time.Duration {
+	if p.Purchase.Steps > 0 { // a waiting room holds the request of a buyer who is in for up to 10 s
+		return p.Deadline + 15*time.Second
+	}
+	return p.Deadline + 5*time.Second
+}
+
+// Unit is what the rates count.
+func (p Plan) Unit() string {
+	if p.Purchase.Steps > 0 {
+		return "buyers"
+	}
+	return "requests"
+}
+
+// Length is the time in which requests are sent.
+func (p Plan) Length() time.Duration { return p.For + p.MaxWait }
 
 // MaxLag is how far the generator may fall behind, at the 99th percentile.
 func (p Plan) MaxLag() time.Duration { return max(score.MaxLag, p.Deadline/10) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/telemetry/plot"
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
@@ -42,6 +43,9 @@ type Report struct {
 	Wrong      int64            `json:"wrong"` // the function's own errors
 	Unanswered int64            `json:"unanswered"`
 	Errors     map[string]int64 `json:"errors"`
+
+	// With Purchases, the counts above are of buyers.
+	Purchases *purchase.Result `json:"purchases,omitempty"`
 
 	RanOut   Cause     `json:"ran_out"` // the first finding's; empty if nothing was lost
 	Findings []Finding `json:"findings"`
@@ -85,6 +89,9 @@ func Build(run Run) *Report {
 		s := m.Functions[run.Function]
 		r.PeakInstances, r.Quota = max(r.PeakInstances, s.Ready+s.Starting), max(r.Quota, s.Quota)
 	}
+	if t.Purchases != nil {
+		r.Purchases = t.Purchases.Score(run.Plan.Purchase, nil)
+	}
 	r.adviseOnLostSite()
 	if run.Plan.Samples {
 		r.Notes = append(r.Notes, "The requests were the manifest's samples. If real ones do more, rehearse those with --requests.")
@@ -123,8 +130,8 @@ func (r *Report) Verdict() string {
 	} else if !r.Valid {
 		word = "Not valid"
 	}
-	return fmt.Sprintf("%s: %s lost %s of %s requests, and may lose %s.",
-		word, r.Function, plot.Percent(r.LostPct), plot.Grouped(r.Offered), plot.Percent(r.MaxLostPct))
+	return fmt.Sprintf("%s: %s lost %s of %s %s, and may lose %s.",
+		word, r.Function, plot.Percent(r.LostPct), plot.Grouped(r.Offered), r.run.Plan.Unit(), plot.Percent(r.MaxLostPct))
 }
 
 // Title names what ran out.
@@ -152,6 +159,9 @@ func (r *Report) WriteText(w io.Writer) error {
 		r.Good, span(r.run.Plan.Deadline), r.Late, r.Refused, r.Failed, r.Wrong, r.Unanswered)
 	fmt.Fprintf(&b, "  Latency: median %s ms, p99 %s ms. Instances: at most %d, of a quota of %d.\n",
 		plot.Rounded(r.P50MS), plot.Rounded(r.P99MS), r.PeakInstances, r.Quota)
+	if r.Purchases != nil {
+		b.WriteString(describePurchases(r.Purchases))
+	}
 	lead := "Ran out first"
 	for _, f := range r.Findings {
 		fmt.Fprintf(&b, "\n%s: %s; from %.1f s on, %d lost\n  %s\n  %s\n", lead, f.Title(), f.FromS, f.Lost, f.Evidence, f.Advice)
@@ -174,6 +184,6 @@ func (run Run) Describe() string {
 	if run.Generators > 0 {
 		sender = "their own nodes"
 	}
-	return fmt.Sprintf("from %g to %g requests a second in %v, for %v in all, sent to %d of the gateways by %s",
-		p.From, p.To, p.Ramp, p.For, run.Gateways, sender)
+	return fmt.Sprintf("from %g to %g %s a second in %v, for %v in all, sent to %d of the gateways by %s",
+		p.From, p.To, p.Unit(), p.Ramp, p.For, run.Gateways, sender)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
@@ -21,11 +22,19 @@ type Tally struct {
 	Unsent          int64             `json:"unsent"` // for want of something in the generator itself
 	Done            bool              `json:"done"`
 	Lapsed          bool              `json:"lapsed"` // the generator stopped early, though nobody told it to
+
+	// With Purchases, Steps and Errors count buyers, and the latencies are those of their slowest steps.
+	Purchases *purchase.Tally `json:"purchases,omitempty"`
 }
 
 // NewTally returns an empty tally for a plan.
 func NewTally(p Plan) *Tally {
+	var purchases *purchase.Tally
+	if p.Purchase.Steps > 0 {
+		purchases = purchase.NewTally(p.buyers(), mostTurns)
+	}
 	return &Tally{
+		Purchases:       purchases,
 		Steps:           make([]score.Counts, score.Spans(p.For, score.Step)),
 		Latency:         score.Histogram{Bits: score.FineBits},
 		LatencyOverTime: slices.Repeat([]score.Histogram{{Bits: score.CoarseBits}}, score.Spans(p.For, score.SliceOf(p.For))),
@@ -39,13 +48,22 @@ type result struct {
 	outcome score.Outcome // Good for any right answer, however late
 	why     string
 	unsent  bool
+	reply   purchase.Reply // only for a buyer who queues
 }
 
 func (t *Tally) add(p Plan, due, lag, latency time.Duration, r result) {
+	t.countSending(lag, r)
+	t.countEnd(p, due, latency, r)
+}
+
+func (t *Tally) countSending(lag time.Duration, r result) {
 	t.Lag.Add(lag)
 	if r.unsent {
 		t.Unsent++
 	}
+}
+
+func (t *Tally) countEnd(p Plan, due, latency time.Duration, r result) {
 	if r.outcome == score.Good {
 		t.Latency.Add(latency)
 		t.LatencyOverTime[due/score.SliceOf(p.For)].Add(latency)
@@ -67,7 +85,7 @@ func (t *Tally) countErrors(kind string, n int64) {
 
 // Merge adds other's counts to t. It refuses the tally of another plan.
 func (t *Tally) Merge(other *Tally) error {
-	if len(t.Steps) != len(other.Steps) || len(t.LatencyOverTime) != len(other.LatencyOverTime) {
+	if len(t.Steps) != len(other.Steps) || len(t.LatencyOverTime) != len(other.LatencyOverTime) || (t.Purchases == nil) != (other.Purchases == nil) {
 		return errors.New("the tally is of another rehearsal")
 	}
 	t.merge(other)
@@ -87,4 +105,5 @@ func (t *Tally) merge(other *Tally) {
 	t.Latency.Merge(other.Latency)
 	t.Lag.Merge(other.Lag)
 	t.Unsent += other.Unsent
+	t.Purchases.Merge(other.Purchases)
 }

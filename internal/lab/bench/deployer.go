@@ -248,6 +248,9 @@ func (d *Deployer) AnswerWithin() (longest time.Duration) {
 	for _, f := range d.Scenario.Functions {
 		fn := configure(d.Examples[f.Runtime].Manifest, d.Scenario, f, scenario.Release{})
 		longest = max(longest, fn.Deadline+fn.Timeout+time.Second)
+		if f.WaitingRoom { // a buyer who is in may be held for up to the timeout
+			longest = max(longest, fn.Deadline+2*fn.Timeout+time.Second)
+		}
 	}
 	return longest
 }

@@ -115,6 +115,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	config.Args = append(config.Args, fencing...)
+	if r.Scenario.HasPurchases() {
+		config.Args = append(config.Args, load.VisitorFlags()...)
+	}
 	if r.Scenario.HasBrowsers() {
 		flags, err := load.BrowserFlags(r.scratch, "127.0.0.0/8")
 		if err != nil {

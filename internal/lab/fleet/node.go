@@ -30,6 +30,9 @@ func (m *machine) switchesPath() string { return filepath.Join(m.Data, "switches
 
 // clientFlags say how the node tells its clients apart.
 func (m *machine) clientFlags() ([]string, error) {
+	if m.Scenario.HasPurchases() {
+		return load.VisitorFlags(), nil
+	}
 	if m.Scenario.HasBrowsers() {
 		return load.BrowserFlags(m.Data, "0.0.0.0/0", "::/0") // any machine's generator may stand for its balancer
 	}

@@ -135,7 +135,7 @@ func (g *generator) browsed(b *buyer, n *node, resp *response, err error) {
 	case err == nil:
 		r := g.newRecord(b, n)
 		g.functions[b.Function].judge(b, resp, &r)
-		g.score(b, &r)
+		g.score(b, &r, resp)
 		g.recorder.add(&r)
 	case b.sent != NotSent && errors.Is(err, errNoAnswer):
 		g.fail(b, n, TimedOut, err.Error())

@@ -29,6 +29,7 @@ type buyer struct {
 
 	browser *browser // nil in a scenario with none
 	redials int
+	visit   *visit // nil unless it makes a purchase
 }
 
 // request varies the quantity, so that an answer meant for another buyer is
@@ -72,7 +73,7 @@ func (g *generator) encode(b *buyer, n *node) []byte {
 	if g.job.NameBuyers {
 		out = strconv.AppendUint(append(out, "\r\nBuyer: "...), g.job.FirstBuyer+b.number, 10)
 	}
-	out = append(out, "\r\nContent-Type: application/json\r\nContent-Length: "...)
+	out = append(g.appendVisit(out, b), "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	out = strconv.AppendInt(out, int64(len(g.body)), 10)
 	g.out = append(append(out, "\r\n\r\n"...), g.body...)
 	return g.out
@@ -95,7 +96,7 @@ func (g *generator) fail(b *buyer, n *node, how Transport, why string) {
 	r := g.newRecord(b, n)
 	r.Transport, r.Why = how, why
 	g.functions[b.Function].presumeCalls(&r)
-	g.score(b, &r)
+	g.score(b, &r, nil)
 	g.recorder.add(&r)
 }
 
@@ -207,10 +208,14 @@ func (g *generator) mayHaveMetOutage(open scenario.Window, how Transport) bool {
 }
 
 // score takes an attempt's end: the buyer tries again, or is counted.
-func (g *generator) score(b *buyer, r *Record) {
+func (g *generator) score(b *buyer, r *Record, resp *response) {
 	g.summary.Attempts++
 	g.summary.Tally.Lag.Add(b.lag)
 	b.behind = b.behind || b.lag > report.MaxLag
+	if b.visit != nil {
+		g.goOn(b, r, resp)
+		return
+	}
 	outcome, cause := r.Outcome(), "answered late"
 	if outcome != report.Good {
 		cause = g.countError(r)

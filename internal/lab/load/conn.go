@@ -245,7 +245,7 @@ func (g *generator) answered(c *conn, resp *response, extraBytes int) {
 		c.last, c.hasLast = g.newRecord(b, n), true
 		c.last.ExtraBytes = extraBytes
 		g.functions[b.Function].judge(b, resp, &c.last)
-		g.score(b, &c.last)
+		g.score(b, &c.last, resp)
 	}
 	g.heard = true
 	c.buyer, c.received = nil, nil

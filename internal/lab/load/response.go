@@ -17,6 +17,8 @@ type response struct {
 	requestID, instance, snapshot []byte
 	repeatedHeader                bool
 	contentType, retryAfter       []byte
+	setCookie                     [][]byte
+	waiting                       bool // it is the waiting room's
 	body                          []byte
 	size                          int  // on the wire
 	closes                        bool // the connection cannot carry another
@@ -111,6 +113,10 @@ func (r *response) takeField(name, value []byte) error {
 		r.contentType = value
 	case is("Retry-After"):
 		r.retryAfter = value
+	case is("Set-Cookie"):
+		r.setCookie = append(r.setCookie, value)
+	case is("Forktree-Room"):
+		r.waiting = string(value) == "waiting"
 	case is("Forktree-Request-Id"):
 		once(&r.requestID)
 	case is("Forktree-Instance"):

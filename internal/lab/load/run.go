@@ -13,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 )
 
 const (
@@ -45,7 +46,9 @@ type generator struct {
 
 	functions []*function
 	arrivals  *scenario.Arrivals
-	next      *buyer // nil once the traffic has ended
+	next      *buyer                 // nil once the traffic has ended
+	later     purchase.Later[*buyer] // those who are in the middle of a purchase, or wait for one
+	visitors  string                 // begins their names
 
 	nodes  []*node // by the scenario's index
 	sites  []ring  // nodes that have a gateway
@@ -151,6 +154,7 @@ func newGenerator(job Job) (*generator, error) {
 		summary: Summary{Share: job.Share, Tally: report.NewTally(job.Scenario), Errors: map[string]int64{}},
 		reports: make(chan Progress, 16), luck: job.Scenario.Rand(fmt.Sprint("balancer of ", job.Share)),
 	}
+	g.visitors = fmt.Sprintf("%x-", job.Scenario.Rand(fmt.Sprint("visitors of ", job.Share, job.Home)).Uint32())
 	var records []uint64
 	g.functions, records = newFunctions(job.Scenario)
 	g.arrivals = job.Scenario.Arrivals(job.Share, records)
@@ -287,6 +291,9 @@ func (g *generator) nextWake() time.Duration {
 	if g.next != nil {
 		wake = min(wake, g.next.due)
 	}
+	if at, ok := g.later.Soonest(); ok {
+		wake = min(wake, at)
+	}
 	for _, f := range g.functions {
 		if len(f.retries) > 0 {
 			wake = min(wake, f.retries[0].due)
@@ -315,8 +322,16 @@ func (g *generator) dispatch(now time.Duration) {
 		if g.browsers != nil {
 			g.next.browser = g.browsers.choose(g.next.Arrival, g.functions[g.next.Function].Traffic.Buyers)
 		}
+		g.beginVisit(g.next)
 		begin(g.next)
 		g.drawBuyer()
+	}
+	for range maxBurst {
+		_, b, due := g.later.Pop(now)
+		if !due {
+			break
+		}
+		begin(b)
 	}
 	for _, f := range g.functions {
 		for i := 0; i < maxBurst && len(f.retries) > 0 && f.retries[0].due <= now; i++ {

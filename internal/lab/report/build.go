@@ -104,6 +104,7 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 		r.Functions[f.Name] = buildFunction(s, f, tallies[i], calls[i], t.Slice, o.Functions[f.Name])
 		r.Functions[f.Name].Stale = score.Sum(tallies[i].Scored)[Late] - score.Sum(t.Functions[i].Scored)[Late]
 		r.Functions[f.Name].AtDeadNodes, r.Functions[f.Name].SentLate = t.Losses.excused(i, o.Outages)
+		r.Functions[f.Name].Purchases = scorePurchases(s, f, t.Functions[i].Purchases, o.Outages)
 	}
 	r.LostPct = all.LostPct()
 	if o.Time != nil {
@@ -140,6 +141,7 @@ func buildFunction(s *scenario.Scenario, spec scenario.Function, tally *Function
 	o FunctionObservations) *Function {
 	total := score.Sum(tally.Scored)
 	instanceSeconds, peak := score.InstancesIn(o.Instances, s.Score.From, s.Score.To)
+	steps := int64(max(spec.Traffic.Purchase.Steps, 1))
 	f := &Function{
 		Offered: total.Offered(), Good: total[Good], Late: total[Late], Refused: total[Refused],
 		Failed: total[Failed], Wrong: total[Wrong], Unanswered: total[Unanswered],
@@ -149,9 +151,9 @@ func buildFunction(s *scenario.Scenario, spec scenario.Function, tally *Function
 		P999MS:               score.Millis(tally.Latency.Quantile(0.999)),
 		CapacityS:            score.Capacity(tally.Scored),
 		RecoveredS:           score.Recovered(tally.Scored),
-		CostRatio:            score.Ratio(instanceSeconds, float64(total[Good]+calls[Good])*spec.Service.Seconds()),
+		CostRatio:            score.Ratio(instanceSeconds, float64(steps*total[Good]+calls[Good])*spec.Service.Seconds()),
 		PeakInstances:        peak,
-		ExecutionsPerRequest: score.Ratio(float64(o.Executions), float64(total.Offered()+calls.Offered())),
+		ExecutionsPerRequest: score.Ratio(float64(o.Executions), float64(steps*total.Offered()+calls.Offered())),
 		Called:               calls.Offered(),
 		StagedImages:         o.StagedImages, Forks: o.Forks, Orphans: o.Orphans, Prediction: judgePredictions(o.Placements),
 		TreeDepth:  newForest(o.Tree).depth,

@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 )
 
 // A Testbed says what a run ran on.
@@ -104,6 +106,9 @@ type Function struct {
 	// CloneMS is the median time from order to first answer, on nodes that held the image. It is nil if there were none.
 	CloneMS   *float64  `json:"clone_ms"`
 	Publishes []Publish `json:"publishes"`
+
+	// Purchases covers the whole run. With it, the counts above are of buyers, and the times are of their slowest steps.
+	Purchases *purchase.Result `json:"purchases,omitempty"`
 
 	Prediction *Prediction `json:"prediction,omitempty"`
 	Seconds    []Second    `json:"seconds"`

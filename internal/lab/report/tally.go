@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 	"github.com/forktree/forktree/internal/telemetry/score"
 )
 
@@ -52,6 +53,8 @@ type FunctionTally struct {
 	LatencyOverTime []Histogram `json:"latency_over_time"`
 
 	Versions *VersionTally `json:"versions,omitempty"` // nil if no event publishes the function, or one that it calls
+
+	Purchases *purchase.Tally `json:"purchases,omitempty"` // nil if its buyers make none
 }
 
 // NewTally returns an empty tally for a run of s.
@@ -69,6 +72,7 @@ func NewTally(s *scenario.Scenario) *Tally {
 			Sites:           make([]Counts, len(s.Fleet.Sites)),
 			Latency:         Histogram{Bits: score.FineBits},
 			LatencyOverTime: slices.Repeat([]Histogram{{Bits: score.CoarseBits}}, score.Spans(s.Duration(), t.Slice)),
+			Purchases:       newPurchases(f),
 		})
 		versions := &VersionTally{Answers: map[int]map[int]int64{}, Overdue: map[overdue]int64{}}
 		for _, release := range s.Releases(f.Name) {
@@ -127,6 +131,7 @@ func (t *Tally) Merge(other *Tally) error {
 		addEach(into.Scored, from.Scored)
 		addEach(into.Sites, from.Sites)
 		into.Latency.Merge(from.Latency)
+		into.Purchases.Merge(from.Purchases)
 		if into.Versions != nil {
 			into.Versions.merge(from.Versions)
 		}
@@ -139,7 +144,7 @@ func (t *Tally) Merge(other *Tally) error {
 
 func sameShape(a, b FunctionTally) bool {
 	return len(a.Steps) == len(b.Steps) && len(a.Scored) == len(b.Scored) && len(a.Sites) == len(b.Sites) &&
-		b.Latency.Valid(score.FineBits) && versionsFit(a, b) &&
+		b.Latency.Valid(score.FineBits) && (b.Purchases == nil || b.Purchases.Waits.Valid(score.CoarseBits)) && versionsFit(a, b) &&
 		slices.EqualFunc(a.LatencyOverTime, b.LatencyOverTime, func(_, h Histogram) bool { return h.Valid(score.CoarseBits) })
 }
 

@@ -18,7 +18,7 @@ import (
 type figure struct{ Name, Value string }
 
 func (f *Function) figures() []figure {
-	return append([]figure{
+	return slices.Concat([]figure{
 		{"lost checkouts", plot.Percent(f.LostPct)},
 		{"offered", plot.Grouped(f.Offered)},
 		{"good", plot.Grouped(f.Good)},
@@ -45,7 +45,7 @@ func (f *Function) figures() []figure {
 		{"error of predicted copy times", f.predictionText()},
 		{"tree depth", strconv.Itoa(f.TreeDepth)},
 		{"orphans: seen / rescued / killed", fmt.Sprintf("%d / %d / %d", f.Orphans.Seen, f.Orphans.Rescued, f.Orphans.Killed)},
-	}, f.copyFigures()...)
+	}, f.copyFigures(), f.purchaseFigures())
 }
 
 func (f *Function) capacityText() string {
@@ -209,7 +209,7 @@ func writeRows(table io.Writer, heading string, titles []string, columns ...[]fi
 	for row, first := range columns[0] {
 		cells := []string{fmt.Sprintf("  %-32s", first.Name)}
 		for _, column := range columns {
-			if column == nil {
+			if row >= len(column) {
 				cells = append(cells, "-")
 			} else {
 				cells = append(cells, column[row].Value)

@@ -104,6 +104,9 @@ func parseScenario(v value) *Scenario {
 	if v.parser.err == nil {
 		checkCalls(v.key("functions").list(), s)
 	}
+	if s.HasPurchases() && (s.HasBrowsers() || slices.ContainsFunc(s.Functions, func(f Function) bool { return f.Payment > 0 })) {
+		v.key("functions").failf("a scenario with a purchase can have neither buyers nor payment_ms")
+	}
 	if most := max(0, s.Fleet.NodeCount()-2*len(s.Functions)); s.Fleet.Slow.Count > most {
 		v.key("fleet").key("slow_nodes").failf("at most %d nodes can be slow, since each function has two publishers and they never are", most)
 	}
@@ -181,7 +184,7 @@ var functionName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 func parseFunction(v value, fleet Fleet) Function {
 	v.name = "a function"
 	v.mapping("name", "runtime", "concurrency", "heap_mb", "incompressible", "working_set", "cold_start_s", "service_ms", "service_p99_ms",
-		"compute_ms", "payment_ms", "lookups", "writes", "request_kb", "quota", "priority", "calls", "start", "traffic")
+		"compute_ms", "payment_ms", "lookups", "writes", "request_kb", "quota", "priority", "calls", "waiting_room", "affinity", "start", "traffic")
 	f := Function{
 		Name:           v.key("name").required().text(""),
 		Concurrency:    v.key("concurrency").integer(0, 1, MaxConcurrency),
@@ -198,6 +201,8 @@ func parseFunction(v value, fleet Fleet) Function {
 		RequestKB:      v.key("request_kb").number(0, 0, 16<<10),
 		Quota:          v.key("quota").required().integer(1, 1, maxInstances),
 		Priority:       v.key("priority").integer(0, -maxPriority, maxPriority),
+		WaitingRoom:    v.key("waiting_room").boolean(),
+		Affinity:       oneOf(v.key("affinity"), "", "none", "cookie"),
 	}
 	if traffic := v.key("traffic"); traffic.present() {
 		f.Traffic = parseTraffic(traffic)
@@ -250,7 +255,7 @@ func parseFunction(v value, fleet Fleet) Function {
 }
 
 func parseTraffic(v value) Traffic {
-	v.mapping("rps", "key_skew", "site_skew", "hot_set_moves_at_s", "retry", "buyers")
+	v.mapping("rps", "key_skew", "site_skew", "hot_set_moves_at_s", "retry", "buyers", "purchase")
 	t := Traffic{
 		KeySkew:  v.key("key_skew").number(0, 0, maxSkew),
 		SiteSkew: v.key("site_skew").number(0, 0, maxSkew),
@@ -281,6 +286,9 @@ func parseTraffic(v value) Traffic {
 			Requests: buyers.key("requests").required().integer(1, 1, 1_000_000),
 			Think:    buyers.key("think_s").duration(time.Second, 0, 0),
 		}
+	}
+	if habit := v.key("purchase").mapping("steps", "think_s"); habit.present() {
+		t.Purchase.Steps, t.Purchase.Think = habit.key("steps").required().integer(1, 1, 1000), habit.key("think_s").duration(time.Second, 0, 0)
 	}
 	return t
 }

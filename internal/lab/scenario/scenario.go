@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/telemetry/purchase"
 )
 
 // A Scenario is one run. Its times count from the start of the traffic. It
@@ -70,6 +71,8 @@ type Function struct {
 	Quota          int
 	Priority       int      // the higher gets room first
 	Calls          []string // the functions that each request calls, in turn; they never lead back to it
+	WaitingRoom    bool
+	Affinity       string // as in the manifest
 	Start          Start
 	Traffic        Traffic // has no RPS if the function is only called
 }
@@ -116,6 +119,7 @@ type Traffic struct {
 	HotSetMovesAt []time.Duration
 	Retry         Retry
 	Buyers        Buyers
+	Purchase      purchase.Habit // with any Steps, RPS counts new buyers
 }
 
 // Buyers makes requests come from browsers. Each has an address and a new TLS and HTTP/2 connection of its own.
@@ -236,6 +240,11 @@ func (s *Scenario) HasBrowsers() bool {
 	return slices.ContainsFunc(s.Functions, func(f Function) bool { return f.Traffic.Buyers.Requests > 0 })
 }
 
+// HasPurchases reports whether any buyers keep cookies, and make several steps.
+func (s *Scenario) HasPurchases() bool {
+	return slices.ContainsFunc(s.Functions, func(f Function) bool { return f.Traffic.Purchase.Steps > 0 })
+}
+
 // FunctionIndex returns the named function's place in Functions, or -1.
 func (s *Scenario) FunctionIndex(name string) int {
 	for i, f := range s.Functions {
@@ -255,6 +264,14 @@ func (t Traffic) Rate(at time.Duration) float64 {
 		}
 	}
 	return 0
+}
+
+// Total is how many arrivals are expected.
+func (t Traffic) Total() (total float64) {
+	for i := 1; i < len(t.RPS); i++ {
+		total += (t.RPS[i-1].Rate + t.RPS[i].Rate) / 2 * (t.RPS[i].At - t.RPS[i-1].At).Seconds()
+	}
+	return total
 }
 
 // PeakRate is the most requests a second that are ever offered.

@@ -90,6 +90,9 @@ type world struct {
 // Run plays the scenario. An error means that there is no report; the report's
 // Err says whether the run was sound.
 func Run(ctx context.Context, o Options) (*report.Report, error) {
+	if o.Scenario.HasPurchases() || slices.ContainsFunc(o.Scenario.Functions, func(f scenario.Function) bool { return f.WaitingRoom }) {
+		return nil, errors.New("the simulator has neither purchases nor a waiting room; run this scenario with bench")
+	}
 	w := newWorld(o)
 	err := w.play(ctx)
 	for _, decider := range w.deciders {
