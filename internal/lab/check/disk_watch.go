@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -152,5 +153,20 @@ func (w *diskWatch) finish(h *History) {
 	}
 	if w.err != nil {
 		h.Unchecked = append(h.Unchecked, "some stored copies: "+w.err.Error())
+	}
+}
+
+// NewKey says that the nodes, which must all be down, will from now on keep their copies under another key.
+func (c *Checker) NewKey(key snapshot.Key) {
+	w := c.disks
+	w.scan()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.all {
+		w.verify(f)
+	}
+	w.nodes = slices.Clone(w.nodes)
+	for i := range w.nodes {
+		w.nodes[i].Key = key
 	}
 }

@@ -2,12 +2,15 @@ package trial
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
@@ -33,6 +36,21 @@ func (tr *Trial) Kill(names ...string) (restart func()) {
 		over()
 		clustertest.Restart(tr.t, nodes...)
 	}
+}
+
+// ChangeJoinToken crashes every node, and restarts them with a new token and the former one. It can be called once.
+func (tr *Trial) ChangeJoinToken() {
+	tr.t.Helper()
+	restart, former := tr.Kill(tr.Names()...), filepath.Join(tr.t.TempDir(), "former")
+	tr.watcher.stop()
+	tr.must(os.WriteFile(former, []byte(tr.JoinToken()), 0o600))
+	tr.must(tr.SetJoinToken(identity.NewToken()))
+	for _, n := range tr.Nodes {
+		n.Args = append([]string{"--former-token-file=" + former}, n.Args...)
+	}
+	tr.checker.NewKey(tr.StorageKey())
+	tr.watcher.start()
+	restart()
 }
 
 func (tr *Trial) powerOff(name string) error {

@@ -59,35 +59,10 @@ func (tr *Trial) Listen(function string, each int) *Listeners {
 	return l
 }
 
-func listen(function string, node *local.Node) (a check.Attempt) {
-	a = check.Attempt{Function: function, Node: node.Name, Sent: time.Now(), Outcome: check.NotSent}
-	defer func() { a.Ended = time.Now() }()
-	conn, err := net.Dial("tcp", node.GatewayAddr)
-	if err != nil {
-		return a
-	}
-	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(2 * time.Minute)) // fails only on a closed connection
+func listen(function string, node *local.Node) check.Attempt {
 	name := rand.Text()
-	fmt.Fprintf(conn, "GET /function/%s/roll-call?name=%s&n=%d HTTP/1.1\r\nHost: shop\r\n\r\n", function, name, streamLines)
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	var body []byte
-	if err == nil {
-		body, err = io.ReadAll(response.Body)
-	}
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		a.Outcome = check.Silent
-		return a
-	case response == nil:
-		a.Outcome = check.Broken
-		return a
-	}
-	field := response.Header.Get
-	a.Outcome, a.Status, a.RetryAfter, a.Aborted = check.Answered, response.StatusCode, field("Retry-After") != "", err != nil
-	a.RequestID, a.Instance, a.Snapshot = field("Forktree-Request-Id"), field("Forktree-Instance"), field("Forktree-Snapshot")
+	a, _, body := Ask(function, node, fmt.Sprintf("/roll-call?name=%s&n=%d", name, streamLines), "")
 	if a.Instance == "" {
-		a.Code, a.MayHaveRun = readProblem(body)
 		return a
 	}
 	var want []byte
@@ -99,6 +74,41 @@ func listen(function string, node *local.Node) (a check.Attempt) {
 		a.Wrong = fmt.Sprintf("the stream of %s was %.200q", name, body)
 	}
 	return a
+}
+
+// Record gives the checker an attempt from Ask.
+func (tr *Trial) Record(a check.Attempt) { tr.checker.Attempt(a) }
+
+// Ask makes one GET on a connection of its own. Each of the header's lines must end in CRLF.
+func Ask(function string, node *local.Node, uri, header string) (a check.Attempt, _ http.Header, body []byte) {
+	a = check.Attempt{Function: function, Node: node.Name, Sent: time.Now(), Outcome: check.NotSent}
+	defer func() { a.Ended = time.Now() }()
+	conn, err := net.Dial("tcp", node.GatewayAddr)
+	if err != nil {
+		return a, nil, nil
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(2 * time.Minute)) // fails only on a closed connection
+	fmt.Fprintf(conn, "GET /function/%s%s HTTP/1.1\r\nHost: shop\r\n%s\r\n", function, uri, header)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err == nil {
+		body, err = io.ReadAll(response.Body)
+	}
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		a.Outcome = check.Silent
+		return a, nil, nil
+	case response == nil:
+		a.Outcome = check.Broken
+		return a, nil, nil
+	}
+	field := response.Header.Get
+	a.Outcome, a.Status, a.RetryAfter, a.Aborted = check.Answered, response.StatusCode, field("Retry-After") != "", err != nil
+	a.RequestID, a.Instance, a.Snapshot = field("Forktree-Request-Id"), field("Forktree-Instance"), field("Forktree-Snapshot")
+	if a.Instance == "" {
+		a.Code, a.MayHaveRun = readProblem(body)
+	}
+	return a, response.Header, body
 }
 
 func readProblem(body []byte) (code string, mayHaveRun bool) {

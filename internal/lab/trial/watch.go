@@ -46,6 +46,13 @@ type heard struct {
 
 func startWatcher(tr *Trial) *watcher {
 	w := &watcher{trial: tr, apis: map[string]*client.Node{}, lives: map[life]*heard{}}
+	w.start()
+	return w
+}
+
+// start may follow stop, and then uses the cluster's new token.
+func (w *watcher) start() {
+	tr := w.trial
 	for _, n := range tr.Nodes {
 		w.apis[n.Name] = n.Client()
 	}
@@ -60,7 +67,6 @@ func startWatcher(tr *Trial) *watcher {
 		})
 	}
 	w.stop = func() { cancel(); all.Wait() }
-	return w
 }
 
 // ask must not run twice at once for one node.

@@ -14,6 +14,10 @@ const routes = {
     carts.set(query.get('buyer'), items);
     setTimeout(() => response.end(`${items}`), Number(query.get('ms')));
   },
+  '/stream'(response) {
+    response.write('head ');
+    setTimeout(() => response.end('tail'), 200);
+  },
   '/events': response => response.writeHead(200, { 'content-type': 'text/event-stream' }).write(':\n\n'),
 };
 
