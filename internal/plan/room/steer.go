@@ -1,0 +1,198 @@
+package room
+
+import (
+	"math"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/fair"
+)
+
+// This file says how fast numbers are called. It needs no figure for the function's capacity: a buyer who is called and finds
+// no instance in time is turned away, and tries again in a second. The calling is kept at the speed at which a few are.
+
+const (
+	fastMemory, slowMemory = 700 * time.Millisecond, 3 * time.Second
+	// atDoor is how many should have been called and not be in, in seconds' worth of admissions. They keep every instance busy.
+	atDoor = 0.3
+	// echo is how long it takes to hear from a buyer who has been called or has just drawn a number.
+	echo = 2 * time.Second
+	// The calling may become headroom times as fast while a buyer sleeps, and always as fast as leastPace.
+	headroom, leastPace = 4, 500
+	// A callee is overloaded once slowCalls of its calls have been slow for a second.
+	slowCalls = 0.05
+)
+
+// A helm is what the node that calls numbers remembers. All of it can be lost.
+type helm struct {
+	steeredAt time.Duration
+
+	admitted, returned, bounced, drawn rate // with a fast memory
+	usual, knocks                      rate // admissions and tries, with a slow one
+	calls, slowCalls                   rate
+
+	cruise   float64       // numbers a second, if the door has as many as it should
+	speed    rate          // at which they were in fact called
+	fraction float64       // of a number
+	emptyAt  time.Duration // since when the door has had far too few
+	wantedAt time.Duration // when a buyer with a place was last heard of
+
+	issued []reading // over the last echo
+	paces  []reading // the lowest State.Pace of each stretch since a buyer may have fallen asleep
+
+	// For the callees' sake. ceiling is 0 while they set no limit.
+	ceiling         float64
+	calmAt, lowered time.Duration
+
+	moves fair.Limiter
+}
+
+type reading struct {
+	at    time.Duration
+	value float64
+}
+
+// steer takes what has happened over some time, at so many nodes.
+func (r *Room) steer(now, over time.Duration, news Tally, active, nodes int) {
+	s, h := &r.state, &r.helm
+	if h.steeredAt == 0 || now > h.steeredAt+silence {
+		r.takeHelm(now)
+	}
+	h.steeredAt = now
+	s.Seen += news.Drawn + news.Polls + news.Admitted + news.TurnedAway + news.Moves
+	s.Issued += news.Drawn
+	h.admitted.add(float64(news.Admitted), over, fastMemory)
+	h.returned.add(float64(news.Returned), over, fastMemory)
+	h.bounced.add(float64(news.Bounced), over, fastMemory)
+	h.drawn.add(float64(news.Drawn), over, fastMemory)
+	h.usual.add(float64(news.Admitted), over, slowMemory)
+	h.knocks.add(float64(news.Admitted+news.TurnedAway), over, slowMemory)
+	if news.Polls+news.Returned+news.Bounced > 0 {
+		h.wantedAt = now
+	}
+	s.Active, s.Nodes = max(0, active), nodes
+	s.Admitting, s.Knocking, s.AtDoor = float32(h.usual), float32(h.knocks), int(math.Round(float64(h.bounced)))
+	r.setLimit(now, over, news)
+
+	switch {
+	case r.untilOpening(now) > 0:
+		s.Closed, s.EarlyFrom, s.EarlyTo = true, s.Called, s.Issued
+		r.setOut(now, r.rules.Capacity/headroom)
+	case s.Closed:
+		r.call(now, over)
+	default:
+		r.watch(now, news)
+	}
+}
+
+// takeHelm goes on from where another node has left off.
+func (r *Room) takeHelm(now time.Duration) {
+	s := &r.state
+	r.helm = helm{
+		admitted: rate(s.Admitting), usual: rate(s.Admitting), bounced: rate(s.AtDoor), knocks: rate(s.Knocking), speed: rate(s.Speed),
+		cruise: float64(s.Speed), emptyAt: now, wantedAt: now, calmAt: now, paces: []reading{{now, max(float64(s.Pace), leastPace)}},
+	}
+	if s.Limited && r.rules.MaxActive == 0 && r.rules.MaxRate == 0 {
+		r.helm.ceiling = float64(s.Limit)
+	}
+}
+
+// watch is for an open room. It closes only if those who were refused come back and are refused again. So neither a burst
+// that clones absorb within a second closes it, nor clients that keep no cookies.
+func (r *Room) watch(now time.Duration, news Tally) {
+	s, h := &r.state, &r.helm
+	h.issued = append(h.issued, reading{now, float64(s.Issued)})
+	for ; h.issued[0].at <= now-echo; h.issued = h.issued[1:] {
+		s.Called = max(s.Called, int64(h.issued[0].value))
+	}
+	if s.Speed, s.Pace = 0, 0; news.Bounced > 0 && h.bounced > h.returned/2 {
+		s.Closed, h.issued = true, nil
+		r.setOut(now, float64(max(h.admitted, h.usual))/2)
+	}
+}
+
+// setOut begins the calling, at a guess of its speed.
+func (r *Room) setOut(now time.Duration, speed float64) {
+	h := &r.helm
+	if r.state.Limited {
+		speed = min(speed, float64(r.state.Limit))
+	}
+	h.cruise, h.speed, h.emptyAt, h.wantedAt, h.paces = max(1, speed), rate(speed), now, now, nil
+	r.promisePace(now)
+}
+
+// call moves the queue on, and opens the room when it is empty.
+func (r *Room) call(now, over time.Duration) {
+	s, h := &r.state, &r.helm
+	usual := max(float64(h.usual), 1)
+	few := atDoor*usual + 1
+	if float64(h.bounced) > few/4 {
+		h.emptyAt = now
+	} else if now > h.emptyAt+echo/2 {
+		h.cruise *= math.Exp2(over.Seconds())
+	}
+	most := r.promisePace(now)
+	speed := min(most, h.cruise*max(0, 1+(few-float64(h.bounced))/(usual+few)))
+	h.cruise += (speed - h.cruise) * (1 - math.Exp(-over.Seconds()/slowMemory.Seconds()))
+	h.cruise = min(max(h.cruise, min(float64(h.usual), float64(h.admitted)), 1), most)
+
+	h.fraction += speed * over.Seconds()
+	called := min(int64(h.fraction), s.Issued-s.Called)
+	s.Called, h.fraction = s.Called+called, math.Mod(h.fraction, 1)
+	h.speed.add(float64(called), over, 2*slowMemory)
+	s.Speed = max(float32(h.speed), s.Admitting)
+
+	drained := s.Called >= s.Issued && float64(h.bounced) <= max(float64(h.returned)/10, 0.1)
+	if deserted := now > h.wantedAt+LongestSleep+echo; drained || deserted {
+		s.Closed, s.Called = false, s.Issued
+	}
+}
+
+// promisePace sets the pace by which buyers are told to sleep, and returns the lowest by which any may still be sleeping.
+// Numbers that are called faster go unanswered. That looks like room for more, and the calling would run through the whole queue.
+func (r *Room) promisePace(now time.Duration) (lowest float64) {
+	h := &r.helm
+	pace := max(headroom*h.cruise, leastPace, min(r.rules.Capacity, headroom*leastPace), 2*min(float64(h.drawn), headroom*headroom*h.cruise))
+	r.state.Pace = float32(math.Exp2(math.Ceil(2*math.Log2(pace)) / 2)) // in steps, since each change costs bytes
+	if last := len(h.paces) - 1; last >= 0 && now < h.paces[last].at+time.Second {
+		h.paces[last].value = min(h.paces[last].value, float64(r.state.Pace))
+	} else {
+		h.paces = append(h.paces, reading{now, float64(r.state.Pace)})
+	}
+	for h.paces[0].at < now-LongestSleep {
+		h.paces = h.paces[1:]
+	}
+	lowest = math.Inf(1)
+	for _, p := range h.paces {
+		lowest = min(lowest, p.value)
+	}
+	return lowest
+}
+
+// setLimit follows the seller's caps, of which nodes that are cut off get their share, and the callees. A request whose call
+// is refused has run, and cannot be turned away at the door. So their limit is found by slowing down whenever calls wait.
+func (r *Room) setLimit(now, over time.Duration, news Tally) {
+	s, h := &r.state, &r.helm
+	h.calls.add(float64(news.Calls), over, fastMemory/2)
+	h.slowCalls.add(float64(news.SlowCalls), over, fastMemory/2)
+	switch admitted := float64(h.admitted); {
+	case h.slowCalls <= slowCalls*h.calls:
+		h.calmAt = now
+		if h.ceiling *= math.Exp(over.Seconds() / 40); h.ceiling > 2*float64(h.usual)+1 && !s.Closed {
+			h.ceiling = 0
+		}
+	case h.ceiling == 0 && now < h.calmAt+time.Second, now < h.lowered+time.Second:
+	case h.ceiling == 0:
+		h.ceiling, h.lowered = max(1, admitted*max(0.25, 1-float64(h.slowCalls/h.calls))), now
+	default:
+		h.ceiling, h.lowered = max(1, 0.9*min(h.ceiling, max(admitted, h.ceiling/2))), now
+	}
+
+	share := min(1, float64(s.Nodes)/float64(r.rules.Nodes))
+	limit, limited := r.capped(int(float64(s.Active) / max(share, 1e-3)))
+	if limit *= share; h.ceiling > 0 {
+		limit, limited = min(limit, h.ceiling), true
+	}
+	if s.Limited, s.Limit = limited, 0; limited {
+		s.Limit = float32(limit)
+	}
+}
