@@ -53,8 +53,12 @@ const (
 type Verdict struct {
 	Action Action
 	Give   bool // the badge has changed, and goes with the answer
+	Drew   bool // it is a new place
 	// For Wait: when to ask again, and how long it should all take, or 0 if nobody can tell.
 	Sleep, Expected time.Duration
+	// Delay is how long to keep that answer back. Buyers whose numbers are close came at the same moment, and sleep for whole seconds.
+	// Without it a second's worth of them would knock at once.
+	Delay time.Duration
 }
 
 // Meet judges a request from a home, and brings its badge up to date. With renew, that is given anew in any case.
@@ -188,15 +192,20 @@ func (r *Room) TurnAway(now time.Duration, b *Badge) Verdict {
 // Leave ends a pass.
 func (r *Room) Leave(now time.Duration, b *Badge) { r.countPass(now, b, -1) }
 
-func (r *Room) wait(now time.Duration, b *Badge, renew bool) Verdict {
-	v := Verdict{Give: renew || b.Kind == None || r.epoch+now >= b.Given+placeRenewal}
-	if b.Kind == None {
+func (r *Room) wait(now time.Duration, b *Badge, renew bool) (v Verdict) {
+	if v.Drew = b.Kind == None; v.Drew {
 		b.Kind, b.Number = Place, r.draw(now)
 	}
-	if v.Give {
-		b.Given, b.Mark = r.epoch+now, r.state.Mark
+	s, rank, renewal := &r.state, r.rank(b), placeRenewal
+	if soon := float64(rank-s.Called) / float64(max(1, s.Speed)); s.Closed && r.untilOpening(now) == 0 && soon < 4 {
+		renewal = echo // so that the marks which are out include a recent one
+		if soon > 2 || soon <= 0 {
+			v.Delay = time.Duration(r.random.Int64N(int64(time.Second)))
+		}
 	}
-	s, rank := &r.state, r.rank(b)
+	if v.Give = renew || v.Drew || r.epoch+now >= b.Given+renewal; v.Give {
+		b.Given, b.Mark = r.epoch+now, s.Mark
+	}
 	pace := max(float64(s.Pace), leastPace)
 	if until := r.untilOpening(now); until > 0 { // not all at its first second
 		v.Sleep = until + time.Duration(r.random.Float64()*min(float64(s.Issued-s.Called)/pace, LongestSleep.Seconds())*float64(time.Second))

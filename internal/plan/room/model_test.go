@@ -19,18 +19,18 @@ const (
 )
 
 type sale struct {
-	seed         uint64
-	sites, nodes int // nodes in each site
-	capacity     float64
-	callee       float64 // the requests a second that a callee serves, if there is one
-	buyers       int
-	over         time.Duration // they come evenly
-	steps        int
-	think        time.Duration
-	leave        float64 // the share of buyers who never come back after their first answer
-	period       time.Duration
-	rules        Rules
-	events       map[time.Duration]func(*model)
+	seed             uint64
+	sites, nodes     int // nodes in each site
+	capacity         float64
+	callee           float64 // the requests a second that a callee serves, if there is one
+	buyers           int
+	over             time.Duration // they come evenly
+	steps            int
+	think            time.Duration
+	leave            float64 // the share of buyers who never come back after their first answer
+	period, deadline time.Duration
+	rules            Rules
+	events           map[time.Duration]func(*model)
 }
 
 type buyer struct {
@@ -63,15 +63,15 @@ type model struct {
 	mail    map[time.Duration][]letter
 	pending int
 
-	polls, served, failedCalls int
-	active, mostActive         int
-	offered                    float64 // what could have been served while buyers waited
-	servedWhileWaiting         int
-	everClosed                 bool
+	polls, served, lateCalls int
+	active, mostActive       int
+	offered                  float64 // what could have been served while buyers waited
+	servedWhileWaiting       int
+	everClosed               bool
 }
 
 func (s sale) run() *model {
-	s.period = cmp.Or(s.period, 50*time.Millisecond)
+	s.period, s.deadline = cmp.Or(s.period, 50*time.Millisecond), cmp.Or(s.deadline, time.Second)
 	m := &model{sale: s, now: time.Second, random: rand.New(rand.NewPCG(s.seed, 1)), part: make([]int, s.sites), mail: map[time.Duration][]letter{}}
 	m.rules.Nodes, m.rules.Idle, m.rules.Capacity = s.sites*s.nodes, cmp.Or(s.rules.Idle, modelIdle), s.capacity
 	m.wheel, m.all, m.pending = make([][]int32, 4096), make([]buyer, s.buyers), s.buyers
@@ -185,15 +185,12 @@ func (m *model) serve() {
 // take reports whether the function has room for a request, which then makes its call.
 func (m *model) take(r *Room, part int, rate float64) bool {
 	q := &m.queues[part]
-	if q.own > rate/5 {
+	if q.own > rate*m.deadline.Seconds()/5 || q.callee > rate/10 { // a call that waits holds one of its caller's lanes
 		return false
 	}
 	if q.own++; m.callee > 0 {
-		r.CountCalls(1, int64(btoi(q.callee > m.callee/8)))
-		if q.callee > m.callee/3 {
-			m.failedCalls++
-			return true
-		}
+		r.CountCalls(1, int64(btoi(q.callee > m.callee*m.deadline.Seconds()/8)))
+		m.lateCalls += btoi(q.callee > m.callee*m.deadline.Seconds()/2)
 		q.callee++
 	}
 	m.served++
@@ -236,7 +233,7 @@ func (m *model) request(who int32, rates [2]float64) {
 			m.pending--
 			return
 		}
-		m.after(v.Sleep+time.Duration(m.random.IntN(4))*tick, who)
+		m.after(v.Delay+v.Sleep+time.Duration(m.random.IntN(4))*tick, who)
 		return
 	}
 	served := m.take(r, part, rates[part])

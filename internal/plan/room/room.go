@@ -70,7 +70,9 @@ func (r *Room) SetRules(now, sinceEpoch time.Duration, rules Rules) {
 }
 
 // untilOpening is 0 once the sale is open.
-func (r *Room) untilOpening(now time.Duration) time.Duration { return max(0, r.rules.Opens-r.epoch-now) }
+func (r *Room) untilOpening(now time.Duration) time.Duration {
+	return max(0, r.rules.Opens-r.epoch-now)
+}
 
 // An Outlook describes the queue of the whole fleet, as one node has heard of it.
 type Outlook struct {

@@ -35,6 +35,7 @@ func TestSaleIsInOrderAndUsesTheCapacity(t *testing.T) {
 		"one step":              func(s *sale) { s.steps = 1 },
 		"long thought":          func(s *sale) { s.think = 20 * second },
 		"four of five leave":    func(s *sale) { s.leave, s.buyers = 0.8, 1_000_000 },
+		"a short deadline":      func(s *sale) { s.deadline = 250 * time.Millisecond },
 		"slow planners":         func(s *sale) { s.period = 200 * time.Millisecond },
 		"the busiest site dies": func(s *sale) { s.events = events{30 * second: func(m *model) { m.kill(0) }} },
 		"it dies in the rush":   func(s *sale) { s.events = events{5 * second: func(m *model) { m.kill(0) }} },
@@ -55,6 +56,7 @@ func TestSaleIsInOrderAndUsesTheCapacity(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := bigSale()
 			change(&s)
 			expectFair(t, s.run())
@@ -142,7 +144,7 @@ func TestCalleeSetsThePace(t *testing.T) {
 	s.capacity, s.callee, s.buyers = 6000, 1000, 100_000
 	m := s.run()
 	o := m.outcome()
-	if t.Log(o, m.failedCalls); m.failedCalls > 3*s.buyers/20 || o.used < 0.8 || o.inOrder < 0.99 {
-		t.Errorf("%d calls were refused", m.failedCalls)
+	if t.Log(o, m.lateCalls); m.lateCalls > 3*s.buyers/20 || o.used < 0.8 || o.inOrder < 0.99 {
+		t.Errorf("%d calls waited for half their deadline", m.lateCalls)
 	}
 }

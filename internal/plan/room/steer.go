@@ -77,6 +77,8 @@ func (r *Room) steer(now, over time.Duration, news Tally, active, nodes int) {
 	case r.untilOpening(now) > 0:
 		s.Closed, s.EarlyFrom, s.EarlyTo = true, s.Called, s.Issued
 		r.setOut(now, r.rules.Capacity/headroom)
+	case s.Closed && s.Pace == 0: // a place has told of a queue that every node had forgotten
+		r.setOut(now, r.rules.Capacity/headroom)
 	case s.Closed:
 		r.call(now, over)
 	default:
@@ -89,7 +91,10 @@ func (r *Room) takeHelm(now time.Duration) {
 	s := &r.state
 	r.helm = helm{
 		admitted: rate(s.Admitting), usual: rate(s.Admitting), bounced: rate(s.AtDoor), knocks: rate(s.Knocking), speed: rate(s.Speed),
-		cruise: float64(s.Speed), emptyAt: now, wantedAt: now, calmAt: now, paces: []reading{{now, max(float64(s.Pace), leastPace)}},
+		cruise: float64(s.Speed), emptyAt: now, wantedAt: now, calmAt: now,
+	}
+	if s.Pace > 0 {
+		r.helm.paces = []reading{{now, float64(s.Pace)}}
 	}
 	if s.Limited && r.rules.MaxActive == 0 && r.rules.MaxRate == 0 {
 		r.helm.ceiling = float64(s.Limit)
