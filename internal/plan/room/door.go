@@ -81,7 +81,7 @@ func (r *Room) Meet(now time.Duration, b *Badge, home Home, renew bool) Verdict 
 	if b.Kind == Place && !within(&r.door.knocks, now, b.Buyer, knockInterval, knockBurst) {
 		return r.wait(now, b, renew) // uncounted, or one buyer could hold up the calling
 	}
-	if r.door.held > 0 || !r.takeToken(now) {
+	if r.door.held > 0 || r.state.Strain > r.random.Float32() || !r.takeToken(now) {
 		return r.TurnAway(now, b)
 	}
 	return Verdict{Action: Knock}

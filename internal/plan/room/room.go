@@ -39,9 +39,12 @@ type State struct {
 	Speed, Pace float32 `cbor:",omitempty"`
 	// Buyers a second: those who get in, and those who try to.
 	Admitting, Knocking float32 `cbor:",omitempty"`
-	// Limited says that no more than Limit may get in each second, for a cap or for a callee's sake.
+	// Limited says that no more than Limit may get in each second, for a cap.
 	Limited bool    `cbor:",omitempty"`
 	Limit   float32 `cbor:",omitempty"`
+
+	// Strain is the share of those who try that is turned away for the callees' sake.
+	Strain float32 `cbor:",omitempty"`
 
 	AtDoor, Active int      `cbor:",omitempty"` // called and not yet in; with a pass
 	Nodes          int      `cbor:",omitempty"` // that the lead hears of

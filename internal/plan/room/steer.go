@@ -18,7 +18,7 @@ const (
 	echo = 2 * time.Second
 	// The calling may become headroom times as fast while a buyer sleeps, and always as fast as leastPace.
 	headroom, leastPace = 4, 500
-	// A callee is overloaded once slowCalls of its calls have been slow for a second.
+	// Callees are overloaded if more than this share of their calls is slow.
 	slowCalls = 0.05
 )
 
@@ -34,14 +34,11 @@ type helm struct {
 	speed    rate          // at which they were in fact called
 	fraction float64       // of a number
 	emptyAt  time.Duration // since when the door has had far too few
+	calmAt   time.Duration // when calls were last quick
 	wantedAt time.Duration // when a buyer with a place was last heard of
 
 	issued []reading // over the last echo
 	paces  []reading // the lowest State.Pace of each stretch since a buyer may have fallen asleep
-
-	// For the callees' sake. ceiling is 0 while they set no limit.
-	ceiling         float64
-	calmAt, lowered time.Duration
 
 	moves fair.Limiter
 }
@@ -71,7 +68,8 @@ func (r *Room) steer(now, over time.Duration, news Tally, active, nodes int) {
 	}
 	s.Active, s.Nodes = max(0, active), nodes
 	s.Admitting, s.Knocking, s.AtDoor = float32(h.usual), float32(h.knocks), int(math.Round(float64(h.bounced)))
-	r.setLimit(now, over, news)
+	r.setLimit()
+	r.heedCallees(now, over, news)
 
 	switch {
 	case r.untilOpening(now) > 0:
@@ -95,9 +93,6 @@ func (r *Room) takeHelm(now time.Duration) {
 	}
 	if s.Pace > 0 {
 		r.helm.paces = []reading{{now, float64(s.Pace)}}
-	}
-	if s.Limited && r.rules.MaxActive == 0 && r.rules.MaxRate == 0 {
-		r.helm.ceiling = float64(s.Limit)
 	}
 }
 
@@ -173,31 +168,24 @@ func (r *Room) promisePace(now time.Duration) (lowest float64) {
 	return lowest
 }
 
-// setLimit follows the seller's caps, of which nodes that are cut off get their share, and the callees. A request whose call
-// is refused has run, and cannot be turned away at the door. So their limit is found by slowing down whenever calls wait.
-func (r *Room) setLimit(now, over time.Duration, news Tally) {
-	s, h := &r.state, &r.helm
-	h.calls.add(float64(news.Calls), over, fastMemory/2)
-	h.slowCalls.add(float64(news.SlowCalls), over, fastMemory/2)
-	switch admitted := float64(h.admitted); {
-	case h.slowCalls <= slowCalls*h.calls:
-		h.calmAt = now
-		if h.ceiling *= math.Exp(over.Seconds() / 40); h.ceiling > 2*float64(h.usual)+1 && !s.Closed {
-			h.ceiling = 0
-		}
-	case h.ceiling == 0 && now < h.calmAt+time.Second, now < h.lowered+time.Second:
-	case h.ceiling == 0:
-		h.ceiling, h.lowered = max(1, admitted*max(0.25, 1-float64(h.slowCalls/h.calls))), now
-	default:
-		h.ceiling, h.lowered = max(1, 0.9*min(h.ceiling, max(admitted, h.ceiling/2))), now
-	}
-
-	share := min(1, float64(s.Nodes)/float64(r.rules.Nodes))
-	limit, limited := r.capped(int(float64(s.Active) / max(share, 1e-3)))
-	if limit *= share; h.ceiling > 0 {
-		limit, limited = min(limit, h.ceiling), true
-	}
+// setLimit follows the seller's caps, of which nodes that are cut off get their share.
+func (r *Room) setLimit() {
+	s := &r.state
+	share := min(1, float64(max(1, s.Nodes))/float64(r.rules.Nodes))
+	limit, limited := r.capped(int(float64(s.Active) / share))
 	if s.Limited, s.Limit = limited, 0; limited {
-		s.Limit = float32(limit)
+		s.Limit = float32(limit * share)
+	}
+}
+
+// heedCallees turns buyers away while calls wait. The function may have room for requests that its callees cannot finish.
+func (r *Room) heedCallees(now, over time.Duration, news Tally) {
+	s, h := &r.state, &r.helm
+	h.calls.add(float64(news.Calls), over, numberLag)
+	h.slowCalls.add(float64(news.SlowCalls), over, numberLag)
+	if s.Strain = 0; h.slowCalls <= slowCalls*h.calls || h.slowCalls < 1 {
+		h.calmAt = now
+	} else if s.Closed || now > h.calmAt+echo/2 {
+		s.Strain = float32(min(1, 2*h.slowCalls/h.calls))
 	}
 }
