@@ -163,6 +163,7 @@ func (l *loop) start(shared *dispatch.Node) {
 	l.shared, l.codec = shared, plan.NewCodec(rand.Uint32())
 	l.syncMembers(l.catalog.View())
 	l.agent = agent.New(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	l.agent.SetRooms(roomPort{l})
 	l.rules = rules.New(rules.Config{
 		Name: l.Name, Room: l.Room, StandbyLimit: l.StandbyLimit, ReserveOnly: l.ReserveOnly,
 		Agent: l.agent, Machine: machinePort{l}, Depot: depotPort{l},

@@ -23,6 +23,7 @@ func (n *node) gather(sink metrics.Sink) {
 	for _, f := range *n.loop.functions.Load() {
 		n.gatherRequests(sink.With("function", f.name), f)
 		gatherRevisions(sink.With("function", f.name), f)
+		gatherWaitingRoom(sink.With("function", f.name), f)
 		n.gatherInstances(sink.With("function", f.name), f, counts)
 	}
 }

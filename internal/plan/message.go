@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/room"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/standby"
@@ -45,6 +46,7 @@ type Beat struct {
 	Holds     []Hold
 	HoldStamp uint64
 	Delta     delta.Header `cbor:",omitzero"` // for the message's Functions
+	Rooms     []room.Word  `cbor:",omitempty"`
 }
 
 // A Copy is how much of a snapshot a node, or a site's best node, has.

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/follow"
 	"github.com/forktree/forktree/internal/plan/member"
+	"github.com/forktree/forktree/internal/plan/room"
 	"github.com/forktree/forktree/internal/plan/tuning"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -51,6 +52,7 @@ type Agent struct {
 	witness   witness
 	lag       catalogLag
 	late      lateness
+	rooms     Rooms
 	out       Actions
 
 	member  reporter
@@ -60,7 +62,7 @@ type Agent struct {
 
 // New returns the agent of the named node, which must be in the fleet.
 func New(self string, fleet *plan.Fleet, policy plan.Policy, random *rand.Rand) *Agent {
-	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]functionHolds{}}, witness: witness{}}
+	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]functionHolds{}}, witness: witness{}, rooms: noRooms{}}
 	a.member = reporter{Agent: a, decisions: member.New(), driftAt: map[string]time.Duration{}}
 	a.member.uplink = uplink{Follower: follow.New(tuning.SiteSlack), agent: a, role: plan.Planner}
 	a.SetFleet(fleet)
@@ -301,18 +303,22 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 			a.planner = newPlanner(a, now)
 		}
 		a.learn(now, m.Report.Holds)
+		a.rooms.Hear(from.node, room.NodeToPlanner, m.Report.Rooms)
 		a.planner.hearReport(now, from, m.Report)
 	case m.Orders != nil:
 		a.learn(now, m.Orders.Holds)
+		a.rooms.Hear(from.node, room.PlannerToNode, m.Orders.Rooms)
 		a.member.hearOrders(now, from, m.Orders)
 	case m.SiteReport != nil:
 		if a.lead == nil {
 			a.lead = newLead(a, now)
 		}
 		a.learn(now, m.SiteReport.Holds)
+		a.rooms.Hear(from.node, room.PlannerToLead, m.SiteReport.Rooms)
 		a.lead.hearReport(now, from, site, m.SiteReport)
 	case m.Plan != nil && a.planner != nil:
 		a.learn(now, m.Plan.Holds)
+		a.rooms.Hear(from.node, room.LeadToPlanner, m.Plan.Rooms)
 		a.planner.hearPlan(now, from, m.Plan)
 	case m.Resend != nil:
 		a.resend(now, from.node, m.Resend)
@@ -376,9 +382,9 @@ func (a *Agent) learn(now time.Duration, offered []plan.Hold) {
 	}
 }
 
-func (a *Agent) beat(now, period time.Duration, theirStamp uint64) plan.Beat {
+func (a *Agent) beat(now, period time.Duration, theirStamp uint64, link room.Link) plan.Beat {
 	beat := a.holds.beat(now, period, theirStamp)
-	beat.Grace = a.late.grace()
+	beat.Grace, beat.Rooms = a.late.grace(), a.rooms.Tell(link)
 	return beat
 }
 

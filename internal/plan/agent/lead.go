@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/agenda"
 	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/fleet"
+	"github.com/forktree/forktree/internal/plan/room"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -176,7 +177,7 @@ func (l *lead) sendPlans(now, period time.Duration, plans [][]plan.SitePlan) {
 		for l.sites[at].Name != p.Name {
 			at++
 		}
-		message := &plan.Plan{Beat: l.beat(now, period, p.Report.HoldStamp)}
+		message := &plan.Plan{Beat: l.beat(now, period, p.Report.HoldStamp, room.LeadToPlanner)}
 		if l.sites[at] == &p.Site {
 			message.Functions = plans[at]
 		} else {

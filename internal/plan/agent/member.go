@@ -7,6 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/agenda"
 	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/member"
+	"github.com/forktree/forktree/internal/plan/room"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
@@ -47,12 +48,12 @@ func (m *reporter) report(now time.Duration, seen plan.Observation) {
 	m.tempo = siteTempo(len(m.fleet.Nodes(m.site)), m.agenda.Load(now))
 	if out.Surging || now < m.alertUntil {
 		period = m.tempo.messages
-	} else if out.Busy {
+	} else if out.Busy || m.rooms.Busy() {
 		period = m.tempo.steady
 	}
 	m.ran(now, period)
 	m.out.TestSpeed = append(m.out.TestSpeed, out.TestSpeed...)
-	out.Report.Beat = m.beat(now, period, m.plannerStamp)
+	out.Report.Beat = m.beat(now, period, m.plannerStamp, room.NodeToPlanner)
 	out.Report.Catalog = seen.Catalog
 	m.trimReport(now, out.Report)
 	m.uplink.report(now, &plan.Message{Report: out.Report})

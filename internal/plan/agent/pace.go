@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/room"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
@@ -20,7 +21,7 @@ func (p *planner) sendOrders(now, period time.Duration, n *nodeState, decided []
 		return
 	}
 	n.pace = pace{decided, now + steady}
-	orders := &plan.Orders{Beat: p.beat(now, max(period, steady), n.Report.HoldStamp), UsualHeldUp: p.usualHeldUp}
+	orders := &plan.Orders{Beat: p.beat(now, max(period, steady), n.Report.HoldStamp, room.PlannerToNode), UsualHeldUp: p.usualHeldUp}
 	orders.Delta, orders.Functions = n.orders.Take(now)
 	p.send(now, n.Name, &plan.Message{Orders: orders}, n.via...)
 }

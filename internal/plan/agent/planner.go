@@ -7,6 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/agenda"
 	"github.com/forktree/forktree/internal/plan/delta"
 	"github.com/forktree/forktree/internal/plan/follow"
+	"github.com/forktree/forktree/internal/plan/room"
 	"github.com/forktree/forktree/internal/plan/site"
 	"github.com/forktree/forktree/internal/plan/tuning"
 	"github.com/forktree/forktree/internal/plan/weight"
@@ -223,7 +224,7 @@ func (p *planner) reportToLead(now, period time.Duration, nodes int) {
 	}
 	p.summarizedAll = p.summarizedAll || !p.agenda.Unvisited()
 	report := &plan.SiteReport{
-		Beat: p.beat(now, period, p.leadStamp), Nodes: nodes, Catalog: p.lag.own, Behind: p.lag.behind(now),
+		Beat: p.beat(now, period, p.leadStamp, room.PlannerToLead), Nodes: nodes, Catalog: p.lag.own, Behind: p.lag.behind(now),
 		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable, Partial: !p.summarizedAll,
 	}
 	report.Delta, report.Functions = p.summaries.Take(now)

@@ -25,7 +25,9 @@ func newCrew(nodes int, rules Rules) *crew {
 
 func (c *crew) pass(d time.Duration) {
 	lead := c.rooms[0]
-	carry := func(from, to *Room, name rune, link Link) { to.Hear(c.now, string(name), link, new(from.Tell(c.now, link))) }
+	carry := func(from, to *Room, name rune, link Link) {
+		to.Hear(c.now, string(name), link, new(from.Tell(c.now, link)))
+	}
 	for end := c.now + d; c.now < end; c.now += 100 * time.Millisecond {
 		for i, r := range c.rooms {
 			carry(r, lead, rune(i), NodeToPlanner)

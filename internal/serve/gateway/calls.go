@@ -63,9 +63,9 @@ func (f *Function) handleCall(x *Exchange, uri, host string, id abi.Field) {
 		caller.countCall(x.from.Callee)
 	}
 	made.Hurry(x.from.Callee, f.spec.Load().Deadline)
-	x.call = &made
+	x.call, x.buyer.calling = &made, caller != nil && made.ForRequest && caller.behindRoom()
 	defer func() {
-		x.call = nil
+		x.call, x.buyer.calling = nil, false
 		made.End()
 	}()
 	f.handle(x, uri, host, id)

@@ -69,6 +69,7 @@ type Exchange struct {
 	traceparent    string      // if set, it replaces the client's
 	ownTraceparent bool        // see setTraceparent
 	call           *calls.Call // nil for a client's request
+	buyer          buyer
 
 	cookies []string    // for the answer; see setCookie
 	trailer []abi.Field // of a body that was read whole

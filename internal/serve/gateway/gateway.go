@@ -99,6 +99,7 @@ type Function struct {
 	lastAt  atomic.Int64 // of a request
 
 	noSnapshot, cutOff atomic.Bool
+	roomState
 
 	entered, fromOtherSites   atomic.Uint64
 	answered, refused, failed atomic.Uint64
@@ -136,6 +137,7 @@ func (f *Function) Reinstate() { f.gateway.list(f.spec.Load().Name, f) }
 // SetSpec replaces the function's settings. Only the goroutine that calls Add may call it.
 func (f *Function) SetSpec(spec manifest.Function) {
 	f.gateway.budget.allowBodies(spec.MaxBodyBytes)
+	f.syncRoom(&spec)
 	f.spec.Store(&spec)
 	if f.gateway.directory.Load().functions[spec.Name] == f {
 		f.gateway.list(spec.Name, f) // its hosts may have changed

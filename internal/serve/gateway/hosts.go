@@ -17,6 +17,7 @@ type Hosts struct {
 // A directory finds the function that a request is for. It is replaced, never changed.
 type directory struct {
 	functions map[string]*Function
+	rooms     []*WaitingRoom
 	hosts     Hosts // with the manifests' names, in which "*" stands for one label
 }
 
@@ -33,6 +34,7 @@ func (g *Gateway) list(name string, f *Function) {
 		}
 	}
 	maps.Copy(d.hosts.Functions, g.options.Hosts.Functions)
+	d.rooms = roomsOf(d.functions)
 	g.directory.Store(d)
 }
 

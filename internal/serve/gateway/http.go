@@ -9,7 +9,6 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/hop"
 	"github.com/forktree/forktree/internal/sys/panics"
@@ -89,7 +88,8 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 	}
 	x.endStream()
 	switch trouble {
-	case rateLimited, tooManyStreams:
+	case waiting, mayEnter: // the function has not been asked
+	case rateLimited, tooManyStreams, sharedPass:
 		f.rateLimited.Add(1)
 	case overShare:
 		f.overShare.Add(1)
@@ -102,6 +102,9 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 	}
 	if trouble == overloaded && f.noSnapshot.Load() {
 		trouble = noSnapshot
+	}
+	if x.answerForRoom(trouble, id) {
+		return
 	}
 	if trouble == overloaded {
 		trouble.writeWithRetry(x, id, f.retryAfter())
@@ -131,6 +134,7 @@ func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch
 		return f.passOn(x, uri, id, whole)
 	}
 	f.bind(x, &head, answer)
+	x.welcome(head)
 	if answer.Body != nil {
 		relayed = true
 		return f.relay(x, uri, head, answer, own)
@@ -174,6 +178,9 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	if x.call == nil {
 		x.account.budget.noteCaller(x.account.budget.shareOf(client))
 	}
+	if trouble := f.meet(x, uri, from, client, spec); trouble != nil {
+		return dispatch.Answer{}, trouble
+	}
 	trouble := x.encode(uri, host, from, id, spec)
 	budget := spec.Deadline
 	if trouble == nil && x.call != nil {
@@ -205,7 +212,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	began := time.Now()
 	request := x.outgoing()
 	request.Bond = f.bondOf(x, spec)
-	answer, trouble := f.place(ctx, x.response, request, route.Client, began.Add(budget), spec.Idempotent && x.upload == nil)
+	answer, trouble := f.placeOrHold(ctx, x, request, began.Add(budget), spec.Idempotent && x.upload == nil)
 	took := time.Since(began)
 	f.requestTime.Add(int64(took))
 	f.latencies.record(took, spec.Deadline, trouble == nil)
