@@ -85,7 +85,8 @@ func TestTraceFollowsARequestAcrossASpillToTheFunction(t *testing.T) {
 	if trace != callersTrace || spill.Name != "echo spill" || entry.Name != "echo" || hex.EncodeToString(entry.ParentSpanId) != callersSpan {
 		t.Errorf("in trace %s the function's parent is %v, whose own is %v", trace, spill, entry)
 	}
-	mustContain(t, entry.String(), "faas.instance", "s0-n0-", "http.response.status_code")
+	mustContain(t, entry.String(), "faas.instance", "s0-n0-", "http.response.status_code", "forktree.wait_ms", "forktree.handler_ms")
+	mustContain(t, spill.String(), "forktree.wait_ms", "forktree.handler_ms")
 
 	_, parent, _ = seenByFunction()
 	if root := spans.await(t, hex.EncodeToString(spans.await(t, parent).ParentSpanId)); len(root.ParentSpanId) > 0 {

@@ -44,6 +44,7 @@ type Answer struct {
 	Response           []byte // the head
 	Body               exchange.Body
 	Trailer            []abi.Field
+	Ran                time.Duration // in the handler, up to the head; 0 if that is not known
 	// Gathered is the request made whole, if it had a Body and the instance takes none. A further try must use that.
 	Gathered []byte
 }
@@ -129,7 +130,7 @@ func (p *Pool) Exchange(
 	case err == ErrNotIdempotent:
 		return Answer{}, err
 	}
-	return Answer{Instance: in.ID, Snapshot: in.Snapshot, Response: answer.Head, Body: answer.Body, Trailer: answer.Trailer}, err
+	return Answer{Instance: in.ID, Snapshot: in.Snapshot, Response: answer.Head, Body: answer.Body, Trailer: answer.Trailer, Ran: took}, err
 }
 
 // settle ends a visit that was no open stream, with mu held.

@@ -71,7 +71,8 @@ type Exchange struct {
 	call           *calls.Call // nil for a client's request
 	buyer          buyer
 
-	cookies []string    // for the answer; see setCookie
+	cookies []string // for the answer; see setCookie
+	passage passage
 	trailer []abi.Field // of a body that was read whole
 	upload  *upload     // nil unless the request goes on beyond encoded
 	stream  *openStream // nil unless the exchange counts in room, and not in the budget

@@ -6,7 +6,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/serve/dispatch"
+	"github.com/forktree/forktree/internal/telemetry/requestlog"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
 
@@ -43,6 +43,7 @@ type Options struct {
 	Memory       int64           // the size of the Budget; 0 is DefaultMemory
 	StreamMemory int64           // the size of the room for open streams; 0 is DefaultStreamMemory
 	Tracer       *tracing.Tracer // nil is off
+	Requests     *requestlog.Log // nil keeps none
 }
 
 // A Gateway is one node's front door.
@@ -76,7 +77,7 @@ type Gateway struct {
 func New(node string, peers Peers, wake func(function string), options Options) *Gateway {
 	g := &Gateway{
 		node: node, peers: peers, wake: wake, born: time.Now(), options: options,
-		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), budget: newBudget(cmp.Or(options.Memory, DefaultMemory)),
+		idPrefix: options.Requests.IDPrefix(), budget: newBudget(cmp.Or(options.Memory, DefaultMemory)),
 	}
 	g.streams = newStreamRoom(cmp.Or(options.StreamMemory, DefaultStreamMemory), g.budget)
 	g.directory.Store(&directory{functions: map[string]*Function{}, hosts: options.Hosts})
@@ -107,7 +108,7 @@ type Function struct {
 	spilled, aborted          atomic.Uint64
 	requestTime               atomic.Int64
 	latencies                 latencies
-	serverErrors              atomic.Uint64
+	endings                   endings
 	revisions                 atomic.Pointer[revisions]
 
 	mu              sync.Mutex
@@ -177,7 +178,6 @@ type Counters struct {
 	FromOtherSites            uint64
 	Spilled                   uint64
 	Aborted                   uint64        // of Answered, the streams that did not end whole
-	ServerErrors              uint64        // of Answered, those with a status of 5xx
 	RequestTime               time.Duration // the sum of those that have ended
 }
 
@@ -186,7 +186,7 @@ func (f *Function) Counters() Counters {
 	return Counters{
 		Entered: f.entered.Load(), Answered: f.answered.Load(), Refused: f.refused.Load(), Failed: f.failed.Load(),
 		OverShare: f.overShare.Load(), RateLimited: f.rateLimited.Load(),
-		Aborted: f.aborted.Load(), ServerErrors: f.serverErrors.Load(),
+		Aborted:        f.aborted.Load(),
 		FromOtherSites: f.fromOtherSites.Load(), Spilled: f.spilled.Load(), RequestTime: time.Duration(f.requestTime.Load()),
 	}
 }

@@ -81,13 +81,13 @@ func parseHandOver(b []byte) (handOver, bool) {
 
 func (h handBack) encode() []byte {
 	a, tag := h.answer, tagOf(slices.Index(peerProblems, h.problem), h.repeatable)
-	dst := make([]byte, 0, fixedHeaderBytes+1+len(a.Instance)+1+len(a.Snapshot)+len(a.Response))
+	dst := make([]byte, 0, fixedHeaderBytes+1+len(a.Instance)+1+len(a.Snapshot)+ranBytes+max(len(a.Response), fieldsAt))
 	if len(a.Trailer) == 0 {
-		return append(appendHeader(dst, tag, h.wait, a.Instance, a.Snapshot), a.Response...)
+		return appendWithRan(appendHeader(dst, tag, h.wait, a.Instance, a.Snapshot), a.Response, a.Ran)
 	}
 	trailer := mesh.EncodeTrailer(a.Trailer)
 	dst = binary.LittleEndian.AppendUint32(appendHeader(dst, tag|moreBit, h.wait, a.Instance, a.Snapshot), uint32(len(trailer)))
-	return slices.Concat(dst, trailer, a.Response)
+	return appendWithRan(append(dst, trailer...), a.Response, a.Ran)
 }
 
 func parseHandBack(b []byte) (handBack, bool) {
@@ -101,7 +101,8 @@ func parseHandBack(b []byte) (handBack, bool) {
 		h.answer.Trailer, rest = cutTrailer(rest)
 		ok = len(h.answer.Trailer) > 0
 	}
-	h.problem, h.wait, h.answer.Response, h.repeatable = peerProblems[number], wait, rest, tag&repeatableBit != 0
+	h.answer.Response, h.answer.Ran = cutRan(rest)
+	h.problem, h.wait, h.repeatable = peerProblems[number], wait, tag&repeatableBit != 0
 	return h, ok
 }
 

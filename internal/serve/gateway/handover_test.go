@@ -15,11 +15,12 @@ func FuzzHandOver(f *testing.F) {
 	f.Add(handBack{wait: time.Millisecond, answer: dispatch.Answer{Instance: "i", Snapshot: "s", Response: []byte("response")}}.encode())
 	f.Add(handOver{origin: route.SameSite, function: "f", hasBody: true, length: -1, upgrade: webSocket}.appendHeader(nil))
 	f.Add(handBack{answer: dispatch.Answer{Response: []byte("response"), Trailer: []abi.Field{{Name: "Sum", Value: "1"}}}}.encode())
+	f.Add(handBack{problem: timedOut, answer: dispatch.Answer{Ran: time.Second}}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if h, ok := parseHandOver(b); ok && !bytes.Equal(append(h.appendHeader(nil), h.request...), b) {
 			t.Fatalf("%x was read as %+v", b, h)
 		}
-		if h, ok := parseHandBack(b); ok && !bytes.Equal(h.encode(), b) {
+		if h, ok := parseHandBack(bytes.Clone(b)); ok && !bytes.Equal(h.encode(), b) {
 			t.Fatalf("%x was read as %+v", b, h)
 		}
 	})

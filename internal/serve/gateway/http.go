@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/hop"
 	"github.com/forktree/forktree/internal/sys/panics"
+	"github.com/forktree/forktree/internal/telemetry/score"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
 
@@ -26,12 +27,13 @@ const (
 // Handle serves /function/<name>/<path>, the functions' own host names, and the
 // health checks.
 func (g *Gateway) Handle(x *Exchange) {
-	id := abi.Field{Name: requestIDHeader, Value: string(strconv.AppendUint(append(make([]byte, 0, 40), g.idPrefix...), g.lastID.Add(1), 10))}
+	x.passage = passage{number: g.lastID.Add(1)}
+	id := abi.Field{Name: requestIDHeader, Value: string(strconv.AppendUint(append(make([]byte, 0, 40), g.idPrefix...), x.passage.number, 10))}
 	defer func() {
 		if bug := recover(); bug != nil {
 			panics.Report(nil, "the request "+id.Value, bug)
 			if x.last = true; !x.answering {
-				nodeFailed.write(x, id)
+				g.turnAway(x, nil, nodeFailed, id)
 			}
 		}
 	}()
@@ -47,17 +49,17 @@ func (g *Gateway) Handle(x *Exchange) {
 	}
 	switch {
 	case x.unreadable != nil:
-		x.unreadable.write(x, id)
+		g.turnAway(x, nil, x.unreadable, id)
 	case isHealthCheck(uri) && x.from == nil:
 		g.answerHealthCheck(x, uri, id)
 	case !ok:
-		notFound.write(x, id)
+		g.turnAway(x, nil, notFound, id)
 	case f == nil:
-		unknownFunction.write(x, id)
+		g.turnAway(x, nil, unknownFunction, id)
 	case hidden:
-		hiddenPath.write(x, id)
+		g.turnAway(x, f, hiddenPath, id)
 	case f.lacksWebSocket(x):
-		noWebSocket.write(x, id)
+		g.turnAway(x, f, noWebSocket, id)
 	case x.from != nil:
 		f.handleCall(x, rest, host, id)
 	default:
@@ -66,8 +68,8 @@ func (g *Gateway) Handle(x *Exchange) {
 }
 
 func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
-	rehearsed := f.mark(x, &id)
-	span := f.traceClient(x, id.Value, rehearsed)
+	x.passage.rehearsed = f.mark(x, &id)
+	span := f.traceClient(x, id.Value, x.passage.rehearsed)
 	defer x.account.assign(x.owner)
 	defer x.endStream()
 	answer, trouble := f.admit(x, uri, host, id)
@@ -75,7 +77,7 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		defer context.AfterFunc(x.call.Wanted, answer.Body.Close)()
 	}
 	if span != nil {
-		span.End(outcomeOf(id.Value, answer, trouble))
+		span.End(outcomeOf(id.Value, answer, trouble, x.passage.took))
 	}
 	if trouble == nil {
 		trouble = f.passOn(x, uri, id, answer)
@@ -96,13 +98,16 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		fallthrough
 	case overloaded, hungUp:
 		f.refused.Add(1)
+		f.noteLoss(x, score.Refused, trouble)
 	default:
 		f.failed.Add(1)
+		f.noteLoss(x, score.Failed, trouble)
 		f.countsOf(answer.Snapshot).countStatus(trouble.status)
 	}
 	if trouble == overloaded && f.noSnapshot.Load() {
 		trouble = noSnapshot
 	}
+	f.gateway.logProblem(x, f, answer, trouble)
 	if x.answerForRoom(trouble, id) {
 		return
 	}
@@ -147,7 +152,7 @@ func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch
 		return answerDropped
 	}
 	defer x.account.budget.releaseAnswer(answer.Response)
-	f.countAnswer(answer.Snapshot, head.Status)
+	f.noteAnswer(x, answer, head.Status)
 	x.answerWithTrailer(head, answer.Trailer, own)
 	return nil
 }
@@ -214,6 +219,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	request.Bond = f.bondOf(x, spec)
 	answer, trouble := f.placeOrHold(ctx, x, request, began.Add(budget), spec.Idempotent && x.upload == nil)
 	took := time.Since(began)
+	x.passage.took = took
 	f.requestTime.Add(int64(took))
 	f.latencies.record(took, spec.Deadline, trouble == nil)
 	f.countsOf(answer.Snapshot).countTime(took, spec.Deadline, trouble == nil)

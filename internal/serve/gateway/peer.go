@@ -88,7 +88,8 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 		return dispatch.Answer{}, overShare // unlike overloaded, this leaves the link open to other clients
 	}
 	span := g.tracePeer(call.handOver)
-	answer, trouble := f.place(ctx, dst, request, call.origin, time.Now().Add(call.budget-lag), call.repeatable)
+	began := time.Now()
+	answer, trouble := f.place(ctx, dst, request, call.origin, began.Add(call.budget-lag), call.repeatable)
 	if !f.holdForPeer(call, answer) {
 		if answer.Body != nil {
 			answer.Body.Close()
@@ -96,7 +97,7 @@ func (f *Function) servePeer(ctx context.Context, dst []byte, call *peerCall) (d
 		answer, trouble = dispatch.Answer{}, answerDropped
 	}
 	if span != nil {
-		span.End(outcomeOf("", answer, trouble))
+		span.End(outcomeOf("", answer, trouble, time.Since(began)))
 	}
 	if trouble == overloaded && g.draining.Load() {
 		time.Sleep(min(tableAge, call.budget/4))

@@ -104,9 +104,6 @@ func (c *revisionCounts) countTime(took, deadline time.Duration, answered bool) 
 
 func (f *Function) countAnswer(snapshot string, status int) {
 	f.answered.Add(1)
-	if status >= http.StatusInternalServerError {
-		f.serverErrors.Add(1)
-	}
 	f.countsOf(snapshot).countStatus(status)
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // place finds the request an instance, trying again as route.Attempts allows, but never once
-// ctx has ended, which says that the client has hung up. With a problem, the answer has only the snapshot that it came from, if any.
+// ctx has ended, which says that the client has hung up. With a problem, the answer says only where it ran, if anywhere, and for how long.
 func (f *Function) place(
 	ctx context.Context, dst []byte, request exchange.Request, origin route.Origin, due time.Time, repeatable bool,
 ) (dispatch.Answer, *problem) {
@@ -57,7 +57,7 @@ func (f *Function) place(
 		}
 		isWorst, again := attempts.Failed(trouble.kind())
 		if isWorst {
-			worst, failed.Snapshot = trouble, answer.Snapshot
+			worst, failed = trouble, dispatch.Answer{Instance: answer.Instance, Snapshot: answer.Snapshot, Ran: answer.Ran}
 		}
 		if answer.Gathered != nil {
 			request, body = exchange.Request{Head: answer.Gathered, Bond: request.Bond}, nil

@@ -252,7 +252,7 @@ func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer disp
 		f.openStream(x, uri, client, len(answer.Response))
 	}
 	f.chargeInstance(x.stream, body)
-	f.countAnswer(answer.Snapshot, head.Status)
+	f.noteAnswer(x, answer, head.Status)
 
 	conn, interrupted := x.conn, make(chan struct{})
 	stop := context.AfterFunc(x.hangUp.ctx, func() {
@@ -270,6 +270,7 @@ func (f *Function) relay(x *Exchange, uri string, head abi.Response, answer disp
 	x.answerInPieces(head, x.stream.down.watch(body), out, own)
 	if !x.answered {
 		f.aborted.Add(1)
+		f.logAbort(x, answer, head.Status)
 	}
 	return nil
 }

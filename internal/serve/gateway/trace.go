@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
@@ -33,10 +35,16 @@ func (g *Gateway) tracePeer(call handOver) *tracing.Span {
 	return g.options.Tracer.Continue(abi.RequestField(call.request, []byte(tracing.Header)), call.function)
 }
 
-func outcomeOf(requestID string, answer dispatch.Answer, trouble *problem) tracing.Outcome {
+func outcomeOf(requestID string, answer dispatch.Answer, trouble *problem, took time.Duration) tracing.Outcome {
+	o := tracing.Outcome{RequestID: requestID}
+	if answer.Ran > 0 || trouble != nil && !trouble.mayHaveRun {
+		o.Waited, o.Ran = max(took-answer.Ran, 0), answer.Ran
+	}
 	if trouble != nil {
-		return tracing.Outcome{RequestID: requestID, Status: trouble.status, Problem: trouble.code}
+		o.Status, o.Problem = trouble.status, trouble.code
+		return o
 	}
 	response, _ := abi.ParseHead(answer.Response) // a bad one has no status
-	return tracing.Outcome{RequestID: requestID, Status: response.Status, Instance: answer.Instance, Snapshot: answer.Snapshot}
+	o.Status, o.Instance, o.Snapshot = response.Status, answer.Instance, answer.Snapshot
+	return o
 }

@@ -21,11 +21,11 @@ const (
 // Counts say how requests ended. Totals may wrap around, since only their differences are used.
 type Counts struct {
 	Answered  uint32          `json:"answered"`
-	Late      uint32          `json:"late"`   // of Answered, after the deadline
+	Late      uint32          `json:"late"`   // of Answered, after the deadline and with no 5xx
 	Errors    uint32          `json:"errors"` // of Answered, with a status of 5xx
 	Refused   uint32          `json:"refused"`
 	Failed    uint32          `json:"failed"`
-	Latencies [Buckets]uint32 `json:"latencies"`
+	Latencies [Buckets]uint32 `json:"latencies"` // of Answered
 }
 
 func (c Counts) combine(other Counts, op func(a, b uint32) uint32) Counts {

@@ -138,7 +138,8 @@ type Outcome struct {
 	RequestID          string
 	Status             int
 	Instance, Snapshot string
-	Problem            string // the code of the platform's own error
+	Problem            string        // the code of the platform's own error
+	Waited, Ran        time.Duration // for an instance, and in the handler
 }
 
 // End finishes the span.
@@ -148,6 +149,11 @@ func (s *Span) End(o Outcome) {
 	} {
 		if value != "" {
 			s.span.SetAttributes(attribute.String(key, value))
+		}
+	}
+	for key, d := range map[string]time.Duration{"forktree.wait_ms": o.Waited, "forktree.handler_ms": o.Ran} {
+		if d != 0 {
+			s.span.SetAttributes(attribute.Float64(key, float64(d)/float64(time.Millisecond)))
 		}
 	}
 	if o.Status != 0 {
