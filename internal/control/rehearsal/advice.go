@@ -80,10 +80,17 @@ func (d *diagnosis) wordShortage(v verdict, s State) (evidence, advice string) {
 			"Make the handler quicker, or raise the deadline. More instances will not help."
 	case v.cause == Errors:
 		return "Requests ended in errors: " + plot.Some(errorList(d.Tally.Errors)) + ".",
-			fmt.Sprintf("See `forktree logs %s` and `forktree status`. If a status is a right answer, name it in --accept.", name)
+			fmt.Sprintf("See `forktree logs %s` and `forktree status`.%s", name, d.ifRehearsed(" If a status is a right answer, name it in --accept."))
 	}
 	return load + ", and the nodes showed nothing short.",
-		fmt.Sprintf("See `forktree explain %s` and `forktree events`, and look at the network between here and the gateways.", name)
+		fmt.Sprintf("See `forktree explain %s` and `forktree events`%s.", name, d.ifRehearsed(", and look at the network between here and the gateways"))
+}
+
+func (d *diagnosis) ifRehearsed(text string) string {
+	if d.Real {
+		return ""
+	}
+	return text
 }
 
 // instancesNeeded goes by the highest demand, and by what an instance answered while there was more than it could take.

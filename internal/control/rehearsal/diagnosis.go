@@ -43,6 +43,13 @@ type Evidence struct {
 	Plan     Plan
 	Tally    *Tally
 	Moments  []Moment // in rising time
+	Real     bool     // the load was no rehearsal's
+}
+
+// A Span is the requests of some time, which are judged by one moment.
+type Span struct {
+	From, JudgedAt time.Duration
+	Counts         score.Counts
 }
 
 const (
@@ -62,6 +69,15 @@ type verdict struct {
 
 // Diagnose puts each step's losses down to what was short just then. The first finding is what ran out first.
 func Diagnose(e Evidence) []Finding {
+	spans := make([]Span, len(e.Tally.Steps))
+	for i, step := range e.Tally.Steps {
+		spans[i] = Span{time.Duration(i) * score.Step, time.Duration(i+1) * score.Step, step}
+	}
+	return DiagnoseSpans(e, spans)
+}
+
+// DiagnoseSpans is Diagnose for losses that do not come in even steps. They are in rising time.
+func DiagnoseSpans(e Evidence, spans []Span) []Finding {
 	type account struct {
 		verdict
 		from        time.Duration
@@ -71,16 +87,16 @@ func Diagnose(e Evidence) []Finding {
 	var accounts []*account
 	e.Moments = withHindsight(e.Moments)
 	d := diagnosis{Evidence: e, best: bestLatencies(e.Moments), cost: costs(e.Moments), demand: demands(e), lateUnloaded: e.lateWithoutLoad()}
-	for i, step := range e.Tally.Steps {
-		due, lost := time.Duration(i)*score.Step, step.Offered()-step[score.Good]
+	for _, span := range spans {
+		lost := span.Counts.Offered() - span.Counts[score.Good]
 		if lost == 0 {
 			continue
 		}
-		d.seek(due + score.Step)
-		v := d.judgeStep(step)
+		d.seek(span.JudgedAt)
+		v := d.judgeStep(span.Counts)
 		at := slices.IndexFunc(accounts, func(a *account) bool { return a.verdict == v })
 		if at < 0 {
-			at, accounts = len(accounts), append(accounts, &account{verdict: v, from: due})
+			at, accounts = len(accounts), append(accounts, &account{verdict: v, from: span.From})
 		}
 		a := accounts[at]
 		a.lost += lost
