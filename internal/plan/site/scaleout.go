@@ -44,7 +44,7 @@ func (s *survey) trackScaleOut() {
 		return
 	case ready >= open.Wanted:
 	case ready >= want && want > 0:
-		result.Wanted, result.Reason = want, "demand fell meanwhile"
+		result.Reason = "demand fell meanwhile; " + s.obstacle(open.Wanted)
 	case want == 0 || open.Age > tuning.ScaleOutLimit:
 		result.Kind, result.Reason = event.ScaleOutFailed, s.obstacle(open.Wanted)
 		s.failedFor, s.failedAt = want, s.Now
