@@ -102,10 +102,8 @@ func completePlan(plan rehearsal.Plan, fn manifest.Function) rehearsal.Plan {
 // findGateways takes only nodes that give a reading. Any other may be of a version that would run the requests unmarked.
 func (r *rehearser) findGateways(ctx context.Context, members []*apiv1.Member, onNodes bool) error {
 	response, readings, err := r.read(ctx)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return errors.New("the cluster runs an older version of forktree; upgrade the nodes first")
-	} else if err != nil {
-		return err
+	if err != nil {
+		return orUpgrade(err)
 	}
 	r.history.Add(0, readings, len(response.Unreachable))
 	for _, node := range response.Unreachable {

@@ -77,7 +77,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`
 		newCommand(), examplesCommand(), buildCommand(), deployCommand(), invokeCommand(), scaleCommand(), rehearseCommand(), setCommand(),
 		listCommand(), describeCommand(), logsCommand(), eventsCommand(), secretCommand(), deleteCommand(),
 		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
-		treeCommand(), explainCommand(), statusCommand(), dashboardCommand(),
+		treeCommand(), explainCommand(), reportCommand(), requestCommand(), statusCommand(), dashboardCommand(),
 		node, tokenCommand(), auditCommand(), loginCommand(), doctorCommand(), schemaCommand(), versionCommand(),
 	)
 	return root

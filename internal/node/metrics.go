@@ -42,6 +42,7 @@ func (n *node) gatherNode(sink metrics.Sink) {
 	sink.Gauge("stream_room_used", "How much of the room for open streams is taken, from 0 to 1.", n.gateway.StreamRoomUsed())
 	sink.Gauge("members", "Nodes in the cluster, dead or alive.", float64(len(n.catalog.View().Members)))
 	sink.Counter("planning_sent_bytes_total", "Planning messages sent.", n.controlBytes.Load())
+	sink.Counter("request_log_dropped_total", "Entries that the request log had no room for.", n.requests.Dropped())
 	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", catalogAnswers(context.Background(), n.catalog))
 	if n.certificates != nil {
 		sink.Gauge("certificate_expiry_timestamp_seconds", "When the first of the gateway's certificates runs out.", float64(n.certificates.Expiry().Unix()))
@@ -89,6 +90,9 @@ func (n *node) gatherRequests(sink metrics.Sink, f *function) {
 	sink.Counter("executions_total", "Requests run here, wherever they entered.", status.Executed)
 	sink.Gauge("requests_queued", "Requests that wait for an instance here.", float64(status.Queued))
 	sink.Durations("request_duration_seconds", "From the end of a request's body to its answer.", latencies.Count, counters.RequestTime, latencies.Within)
+	waits, runs := f.front.Times()
+	sink.Durations("request_wait_seconds", "Of an answered request's duration, the wait for an instance and the way to its node.", waits.Count, waits.Sum, waits.Within)
+	sink.Durations("request_handler_seconds", "Of an answered request's duration, the handler's part.", runs.Count, runs.Sum, runs.Within)
 }
 
 func countedRevisions(record catalog.Function) (revisions []gateway.Revision) {

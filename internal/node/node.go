@@ -43,6 +43,7 @@ import (
 	"github.com/forktree/forktree/internal/sys/ram"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/history"
+	"github.com/forktree/forktree/internal/telemetry/requestlog"
 	"github.com/forktree/forktree/internal/telemetry/tracing"
 )
 
@@ -51,6 +52,7 @@ type node struct {
 	events    event.Log
 	output    output.Log
 	past      history.Log
+	requests  *requestlog.Log
 	starts    reads.History
 	witness   fence.Witness
 	clock     wallclock.Clock
@@ -151,10 +153,11 @@ func Run(ctx context.Context, config Config) error {
 	})
 	defer n.mesh.Close()
 	n.Hosts.Own, _, _ = net.SplitHostPort(n.advertised(n.GatewayListen))
+	n.requests = requestlog.Open(filepath.Join(n.Dir, "requests"), n.clock.Now)
 	n.gateway = gateway.New(n.Name, n.mesh, n.loop.requested, gateway.Options{
 		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
 		StreamMemory: n.StreamMemoryMB << 20, Passes: n.passes(), CookieSecrets: identity.CookieSecrets(n.Token, n.FormerToken),
-		Members: gateway.Members{Locate: n.locate, Unreachable: n.mesh.Unreachable},
+		Members: gateway.Members{Locate: n.locate, Unreachable: n.mesh.Unreachable}, Requests: n.requests,
 	})
 	n.drainer = &drainer{
 		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/access"
 	"github.com/forktree/forktree/internal/control/rehearsal"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/peer/identity"
 	"github.com/forktree/forktree/internal/plan"
 	rules "github.com/forktree/forktree/internal/plan/node"
@@ -40,27 +41,31 @@ func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
 		reading.Gateway.URL = "https://" + fromThisMachine(n.GatewayListen)
 	}
 	for _, f := range *n.loop.functions.Load() {
-		if !slices.Contains(functions, f.name) {
-			continue
+		if slices.Contains(functions, f.name) {
+			reading.Functions[f.name] = f.read(view.Functions[f.name].Spec)
 		}
-		spec, status, counters, ceiling := view.Functions[f.name].Spec, f.pool.Status(), f.front.Counters(), f.knownCeiling.Load()
-		r := rehearsal.FunctionReading{
-			Quota: spec.Quota, Calls: spec.Calls, Hosts: slices.Concat(spec.AllowHosts, spec.Databases),
-			Rights: status.Rights, Ready: status.Ready, Starting: status.Live - status.Ready, Queued: status.Queued,
-			Arriving: status.Copy == plan.Arriving, Full: ceiling != nil && status.Live >= *ceiling, Failure: status.LastFailure,
-			UsedCores: status.Usage.Cores, StartTime: status.StartTime, RunTime: f.pool.RunTime(), Places: status.Ready * spec.Lanes(),
-			Hold: status.Service,
-			Counters: rehearsal.Counters{
-				Entered: counters.Entered, Answered: counters.Answered, Dropped: counters.Refused + counters.Failed,
-				Failed: counters.Failed, Time: counters.RequestTime,
-			},
-		}
-		for _, instance := range f.pool.Instances() {
-			r.Replicas = r.Replicas || instance.Mode == event.ModeCold
-		}
-		reading.Functions[f.name] = r
 	}
 	return reading
+}
+
+// read gives what a diagnosis goes by.
+func (f *function) read(spec manifest.Function) rehearsal.FunctionReading {
+	status, counters, ceiling := f.pool.Status(), f.front.Counters(), f.knownCeiling.Load()
+	r := rehearsal.FunctionReading{
+		Quota: spec.Quota, Calls: spec.Calls, Hosts: slices.Concat(spec.AllowHosts, spec.Databases),
+		Rights: status.Rights, Ready: status.Ready, Starting: status.Live - status.Ready, Queued: status.Queued,
+		Arriving: status.Copy == plan.Arriving, Full: ceiling != nil && status.Live >= *ceiling, Failure: status.LastFailure,
+		UsedCores: status.Usage.Cores, StartTime: status.StartTime, RunTime: f.pool.RunTime(), Places: status.Ready * spec.Lanes(),
+		Hold: status.Service,
+		Counters: rehearsal.Counters{
+			Entered: counters.Entered, Answered: counters.Answered, Dropped: counters.Refused + counters.Failed,
+			Failed: counters.Failed, Time: counters.RequestTime,
+		},
+	}
+	for _, instance := range f.pool.Instances() {
+		r.Replicas = r.Replicas || instance.Mode == event.ModeCold
+	}
+	return r
 }
 
 // fromThisMachine is the address by which a node reaches its own listener. The advertised one may lie beyond a NAT.

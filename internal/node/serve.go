@@ -10,6 +10,7 @@ import (
 
 	"github.com/forktree/forktree/internal/control/api"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/losses"
 	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/control/web"
 	"github.com/forktree/forktree/internal/peer/identity"
@@ -38,13 +39,15 @@ func (n *node) serve(stop context.Context) error {
 	defer stopFencing()
 	go n.fenceDeadNodes(fencing)
 	go n.recordHistory(ctx)
+	record := losses.Open(filepath.Join(n.Dir, "losses"))
+	defer n.recordLosses(ctx, record)()
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events, History: &n.past,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain, Calls: n.calls,
 		Direct:     directPort{n, publisher},
 		Rehearsals: api.Rehearsals{Passes: n.passes(), Read: n.readForRehearsal},
 		Publisher:  publisher, Peers: n.peers, Metrics: scrape, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
-		AuditFile: filepath.Join(n.Dir, "audit.json"),
+		AuditFile: filepath.Join(n.Dir, "audit.json"), Losses: record, Requests: n.requests,
 	})
 	go control.KeepAuditLog(ctx)
 

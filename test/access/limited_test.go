@@ -84,6 +84,13 @@ func TestLimitedTokenSeesAndReachesNothingOfOtherFunctions(t *testing.T) {
 		}
 	}
 
+	refused, _ := clustertest.Get(t, cluster.Nodes[0].GatewayURL()+"/function/theirs/no-such-page")
+	id := refused.Header.Get("Forktree-Request-Id")
+	if out := root.run("request", id); !strings.Contains(out, "theirs") {
+		t.Errorf("the request that got %s is:\n%s", refused.Status, out)
+	}
+	ci.fails("no entry that this token may see", "request", id)
+
 	for what, edit := range map[string]func(*manifest.Function){
 		"secret":   func(fn *manifest.Function) { fn.Secrets = []string{"theirs-key"} },
 		"host":     func(fn *manifest.Function) { fn.Hosts = []string{"pay.theirs.test"} },

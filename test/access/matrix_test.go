@@ -69,6 +69,12 @@ var expected = map[string]expectation{
 	"RehearsalPeerService.Generate":   {"node", false, `{}`},
 	"RehearsalPeerService.Read":       {"node", false, `{}`},
 
+	"ReportService.Report":        {"viewer", true, `{"function":"FN","since":{"ago":"60s"}}`},
+	"ReportService.FindRequest":   {"viewer", true, `{"id":"5c0ffee15bad5eed-1"}`},
+	"ReportPeerService.Summarize": {"node", false, `{}`},
+	"ReportPeerService.Recall":    {"node", false, `{}`},
+	"ReportPeerService.LookUp":    {"node", false, `{}`},
+
 	"FollowService.NodeTail":    {"node", false, `{}`},
 	"FollowService.CatchUp":     {"node", false, `{}`},
 	"StoreService.Store":        {"node", false, `{}`},
@@ -83,6 +89,7 @@ var expected = map[string]expectation{
 	"GET /dashboard/":                    {"viewer", true, ""},
 	"GET /dashboard/status?function=FN":  {"viewer", true, ""},
 	"GET /dashboard/history?function=FN": {"viewer", true, ""},
+	"GET /dashboard/causes?function=FN":  {"viewer", true, ""},
 	"GET /dashboard/story?function=FN":   {"viewer", true, ""},
 	"GET /metrics":                       {"viewer", false, ""},
 	"GET /metrics/instances":             {"viewer", false, ""},

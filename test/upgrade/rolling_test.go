@@ -96,6 +96,9 @@ func upgradeUnderLoad(t *testing.T, commit string) {
 		sell(t, node.GatewayURL(), &answers)
 		if i == 0 { // which the commands ask
 			current.run("token", "create", "midway", "--role", "viewer")
+			if report := current.run("report", "greeter"); !strings.Contains(report, "keeps no record") {
+				t.Errorf("beside old nodes the report is:\n%s", report)
+			}
 		}
 	}
 	sellMore()

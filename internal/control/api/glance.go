@@ -46,10 +46,11 @@ type FunctionGlance struct {
 
 // An ImageGlance is a node's place in the fork tree.
 type ImageGlance struct {
-	Percent int    `json:"percent"`
-	Lazy    bool   `json:"lazy,omitempty"`
-	Standby bool   `json:"standby,omitempty"` // it comes, or came, slowly and ahead of demand
-	Source  string `json:"source,omitempty"`  // empty for a root
+	Percent  int    `json:"percent"`
+	Lazy     bool   `json:"lazy,omitempty"`
+	Standby  bool   `json:"standby,omitempty"` // it comes, or came, slowly and ahead of demand
+	Source   string `json:"source,omitempty"`  // empty for a root
+	FromDisk bool   `json:"from_disk,omitempty"`
 }
 
 // A ScaleOutGlance is a scale-out, automatic if it has a site.
@@ -59,7 +60,7 @@ type ScaleOutGlance struct {
 	Began   time.Time `json:"began"`
 	Wanted  int       `json:"wanted"`
 	Ready   int       `json:"ready"`
-	Outcome string    `json:"outcome,omitempty"` // empty while it is open
+	Outcome string    `json:"outcome,omitempty"` // empty while it is open, and "short" if demand fell before it was ready
 	Seconds float64   `json:"seconds,omitempty"`
 	Reason  string    `json:"reason,omitempty"`
 }
@@ -88,7 +89,8 @@ func (s *Server) glance(function string) *Glance {
 		fg := &FunctionGlance{Rights: f.Rights, Offered: f.Answered + f.Refused + f.Failed, Answered: f.Answered, Stored: slices.Contains(stored, id), Instances: map[string]int{}, Others: map[int64]int{}}
 		for _, image := range images {
 			if image.ID == id {
-				fg.Image = &ImageGlance{Percent: 100 * image.Have / image.Total, Lazy: image.Lazy, Standby: image.Standby || image.Ahead, Source: mainSource(image, stats.BytesReceived[id])}
+				fg.Image = &ImageGlance{Percent: 100 * image.Have / image.Total, Lazy: image.Lazy, Standby: image.Standby || image.Ahead, FromDisk: image.FromDisk}
+				fg.Image.Source = mainSource(image, stats.BytesReceived)
 			}
 		}
 		fg.Readiness = f.Readiness
@@ -137,10 +139,14 @@ func (d *digest) read(config Config, function, snapshot string) (event.Kind, []S
 			delete(d.orphans, e.Snapshot)
 		case event.ScaleOutBegan, event.ScaleOutReady, event.ScaleOutFailed:
 			list := slices.DeleteFunc(d.scaleOuts[e.Function], func(s ScaleOutGlance) bool { return s.ID == e.ScaleOut })
-			d.scaleOuts[e.Function] = append(list[max(0, len(list)+1-scaleOutsDigested):], ScaleOutGlance{
+			latest := ScaleOutGlance{
 				ID: e.ScaleOut, Site: config.Site, Began: e.Time.Add(-e.Took), Wanted: e.Wanted, Ready: e.Ready,
 				Outcome: outcomeOf[e.Kind], Seconds: e.Took.Seconds(), Reason: e.Reason,
-			})
+			}
+			if e.Kind == event.ScaleOutReady && e.Ready < e.Wanted {
+				latest.Outcome = "short"
+			}
+			d.scaleOuts[e.Function] = append(list[max(0, len(list)+1-scaleOutsDigested):], latest)
 		}
 	}
 	deleted := config.History.Deleted(function)

@@ -21,6 +21,10 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 	state, view, stats := s.config.Backend.State(request.Function), s.config.Catalog.View(), s.config.Depot.Stats()
 	owners := ownersOf(view, request.Function)
 	unasked := func(id snapshot.ID) bool { return request.Function != "" && owners[id] == "" }
+	images, sources := s.config.Depot.Images(), map[snapshot.ID]string{}
+	for _, i := range images {
+		sources[i.ID] = mainSource(i, stats.BytesReceived)
+	}
 	for _, traffic := range []map[snapshot.ID]map[string]int64{stats.BytesSent, stats.BytesReceived} {
 		maps.DeleteFunc(traffic, func(id snapshot.ID, _ map[string]int64) bool { return unasked(id) })
 	}
@@ -67,7 +71,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 			status.Functions[name].Ceiling = new(int32(*f.Ceiling))
 		}
 	}
-	for _, i := range s.config.Depot.Images() {
+	for _, i := range images {
 		if unasked(i.ID) {
 			continue
 		}
@@ -75,7 +79,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 			Snapshot: i.ID.String(), Function: owners[i.ID], Node: s.config.Name, Site: s.config.Site,
 			ChunksHere: int32(i.Have), Chunks: int32(i.Total), Faults: int32(i.Faults),
 			Startable: i.Startable, Whole: i.Whole, Lazy: i.Lazy, Standby: i.Standby || i.Ahead,
-			Parents: i.Parents, LazyParent: i.LazyParent, Source: mainSource(i, stats.BytesReceived[i.ID]),
+			Parents: i.Parents, LazyParent: i.LazyParent, Source: sources[i.ID],
 		}
 		if request.ChunkBitmaps {
 			image.ChunkBitmap = i.Held
@@ -106,12 +110,19 @@ func ownersOf(view *catalog.View, function string) map[snapshot.ID]string {
 }
 
 // mainSource picks among the image's own parents, because the counts also
-// cover earlier images of the same snapshot.
-func mainSource(image depot.ImageStatus, received map[string]int64) (source string) {
+// cover earlier images of the same snapshot. An image with none comes from whoever sent its patch.
+func mainSource(image depot.ImageStatus, bySnapshot map[snapshot.ID]map[string]int64) (source string) {
 	if image.FromDisk {
 		return ""
 	}
-	for _, parent := range slices.Concat(image.Parents, []string{image.LazyParent}) {
+	received, parents := bySnapshot[image.ID], slices.Concat(image.Parents, []string{image.LazyParent})
+	for _, patch := range image.Patches {
+		if cmp.Or(parents...) == "" {
+			received = bySnapshot[patch.Manifest.ID()]
+			parents = slices.Sorted(maps.Keys(received))
+		}
+	}
+	for _, parent := range parents {
 		if source == "" || received[parent] > received[source] {
 			source = parent
 		}

@@ -46,6 +46,7 @@ type OverviewFunction struct {
 	Priority       int    `json:"priority"`
 	DeadlineMillis int64  `json:"deadline_ms"`
 
+	Stranded  int            `json:"stranded,omitempty"` // of Quota, on nodes that do not answer
 	Canary    catalog.Canary `json:"canary,omitzero"`
 	Deletions int            `json:"deletions,omitempty"` // of earlier functions of this name
 }
@@ -92,6 +93,7 @@ func (s *Server) overview(r *http.Request) Overview {
 			Quota: fn.Spec.Quota, Min: fn.Spec.Min, Priority: fn.Spec.Priority, DeadlineMillis: fn.Spec.Deadline.Milliseconds(),
 			Canary: fn.Canary, Deletions: fn.Deletions,
 		}
+		o.Function.Stranded = s.strandedAmong(name, o.Nodes, swept.catalogDown)
 		o.Windows = overviewWindows(fn.Windows, s.config.Clock.Now())
 		o.Readiness = estimateReadiness(view, fn, answers, swept.catalogDown)
 	}
@@ -104,6 +106,26 @@ func (s *Server) overview(r *http.Request) Overview {
 	slices.SortFunc(o.ScaleOuts, func(a, b ScaleOutGlance) int { return b.Began.Compare(a.Began) })
 	o.ScaleOuts = o.ScaleOuts[:min(len(o.ScaleOuts), scaleOutsShown)]
 	return o
+}
+
+// strandedAmong reads the ledger only while some node is away.
+func (s *Server) strandedAmong(function string, nodes []OverviewNode, catalogDown bool) int {
+	var away []*apiv1.Unreachable
+	for _, node := range nodes {
+		if node.Down {
+			away = append(away, &apiv1.Unreachable{Node: node.Name})
+		}
+	}
+	if len(away) == 0 || catalogDown {
+		return 0
+	}
+	ledger := s.sweeper.ledger.get(history.Period, func() []catalog.Parcel {
+		ctx, cancel := context.WithTimeout(context.Background(), glancePatience)
+		defer cancel()
+		parcels, _ := s.config.Catalog.Ledger(ctx) // the page says when etcd does not answer
+		return parcels
+	})
+	return strandedOf(&apiv1.StatusResponse{Stranded: stranded(ledger, away)}, function)
 }
 
 func overviewWindows(windows []calendar.Window, now time.Time) (list []OverviewWindow) {

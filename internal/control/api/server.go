@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/audit"
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/losses"
 	"github.com/forktree/forktree/internal/control/publish"
 	"github.com/forktree/forktree/internal/control/rehearsal"
 	"github.com/forktree/forktree/internal/memory/depot"
@@ -27,6 +28,7 @@ import (
 	"github.com/forktree/forktree/internal/sys/durable"
 	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/telemetry/history"
+	"github.com/forktree/forktree/internal/telemetry/requestlog"
 )
 
 const (
@@ -48,6 +50,8 @@ type Config struct {
 	Depot      *depot.Depot
 	Events     *event.Log
 	History    *history.Log
+	Losses     *losses.Recorder
+	Requests   *requestlog.Log
 	Output     *output.Log
 	Sealer     identity.Sealer
 	Publisher  *publish.Publisher
@@ -76,6 +80,7 @@ type Server struct {
 	deploys turnstile
 	scales  turnstile
 	directs turnstile
+	reports turnstile
 	uploads uploads
 	sweeper sweeper
 	polls   *rate.Limiter // see awaitPoll
@@ -92,7 +97,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, started: time.Now(), guard: newGuard(config.Token), keyring: &catalogKeyring{config: &config},
 		deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts),
-		directs: make(turnstile, maxDirectRequests), polls: rate.NewLimiter(polledNodes, pollBurst),
+		directs: make(turnstile, maxDirectRequests), reports: make(turnstile, maxReports), polls: rate.NewLimiter(polledNodes, pollBurst),
 	}
 	s.guard.named, s.guard.refused = s.keyring, s.recordStrangers()
 	s.audit = audit.NewLog(audit.Config{
@@ -130,6 +135,7 @@ func (s *Server) privateRoutes(maxCodeBytes int) *router {
 	private.Handle(apiv1.NewAuthorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewNodeServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewRehearsalServiceHandler(s, handling(min(maxCodeBytes, maxPlanBytes))))
+	private.Handle(apiv1.NewReportServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
 	private.HandleFunc("POST "+apiv1.InvokePath+"{function}", s.invoke)
@@ -152,6 +158,7 @@ func (s *Server) dashboardRoutes() *router {
 		dashboard.Handle("GET "+dashboardPath+"status", answerJSON(s.overview))
 		dashboard.Handle("GET "+dashboardPath+"story", answerJSON(s.story))
 		dashboard.Handle("GET "+dashboardPath+"history", answerJSON(s.fleetHistory))
+		dashboard.Handle("GET "+dashboardPath+"causes", answerJSON(s.causes))
 	}
 	return dashboard
 }
@@ -164,6 +171,7 @@ func (s *Server) Peer() http.Handler {
 	mux.Handle(apiv1.NewFollowServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewRehearsalPeerServiceHandler(s, handling(maxPlanBytes)))
+	mux.Handle(apiv1.NewReportPeerServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle(apiv1.NewStoreServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle("GET "+progressPath, answerJSON(func(*http.Request) catalog.Progress { return s.config.Catalog.Progress() }))
 	mux.Handle("GET "+auditPath, answerJSON(func(*http.Request) []audit.Entry { return s.audit.Waiting() }))

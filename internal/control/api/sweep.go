@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/control/catalog"
+	"github.com/forktree/forktree/internal/control/losses"
 )
 
 // Glances are gathered only while somebody looks, and in two steps: the node
@@ -63,6 +64,7 @@ type sweeps struct {
 	fleet cached[sweep]
 
 	wholeHistory, recentHistory histories
+	causes                      cached[[]losses.Finding]
 }
 
 // functionsWatched bounds the functions whose sweeps are cached.
@@ -89,6 +91,7 @@ func about(function string) string { return "?function=" + url.QueryEscape(funct
 type sweeper struct {
 	mu         sync.Mutex
 	byFunction map[string]*sweeps
+	ledger     cached[[]catalog.Parcel]
 	relays     sync.Map // for each site, the index of the member to ask first
 }
 

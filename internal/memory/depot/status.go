@@ -43,6 +43,7 @@ type ImageStatus struct {
 
 	Parents    []string // see source.Machine.Parents
 	LazyParent string   // the latest to grant a link
+	Patches    []Patch  // that it may have been made with
 }
 
 // Images describes the images in memory, sorted by ID.
@@ -80,6 +81,7 @@ func (d *Depot) statusLocked(id snapshot.ID, children []link.Child) ImageStatus 
 	s.Whole, s.Lazy, s.LazyPending, s.FromDisk = s.Have == s.Total, e.lazy, e.status.LazyPending, e.fromDisk
 	s.Idle, s.Standby, s.Preload, s.Ahead = e.idle(), e.standby && e.filling, e.preload && e.filling, e.ahead
 	s.Parents, s.LazyParent, s.Took = slices.Clone(e.status.Parents), e.lazyParent, e.took
+	s.Patches = e.patches
 	s.Measured = img.Reads() != image.Reads{}
 	s.Feeding = slices.ContainsFunc(children, func(c link.Child) bool { return c.Snapshot == id })
 	s.Startable = s.Whole || e.lazy && poll.Closed(img.CodeReady())
