@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/control/api"
+	"github.com/forktree/forktree/internal/control/losses"
 	"github.com/forktree/forktree/internal/control/web"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/telemetry/event"
@@ -26,6 +28,7 @@ type scene struct {
 	overview api.Overview
 	story    []event.Event
 	steps    []history.Step
+	causes   []losses.Finding
 	thaw     chan struct{} // answers wait for it, unless it is nil
 }
 
@@ -54,11 +57,11 @@ func openScene(t *testing.T) (browser, func(change func(*scene))) {
 			case <-r.Context().Done():
 			}
 		}
-		if s.overview.Function.Name = r.FormValue("function"); s.overview.Function.Name == "" {
+		if s.overview.Function.Name = r.FormValue("function"); !slices.Contains(s.overview.Functions, s.overview.Function.Name) {
 			s.overview.Function.Name = checkout
 		}
 		past := api.History{End: 1000, Series: history.Series{Steps: s.steps}}
-		_ = json.NewEncoder(w).Encode(map[string]any{"status": s.overview, "story": s.story, "history": past}[r.PathValue("what")])
+		_ = json.NewEncoder(w).Encode(map[string]any{"status": s.overview, "story": s.story, "history": past, "causes": s.causes}[r.PathValue("what")])
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -72,7 +72,7 @@ func TestDashboardWorksOutLossesAndLatenciesAndFitsAPhone(t *testing.T) {
 
 	b := openBrowser(t, server.URL, server.URL+"/")
 	b.await(`byId("lost")`)
-	b.awaitText("lost", "250lost in 15 min (25%); 7 got 5xx")
+	b.awaitText("lost", "257lost in 15 min (26%); 7 got 5xx")
 	b.awaitText("figures", "96 msp99")
 	b.awaitText("past-note", "2 nodes not counted")
 	b.do(chromedp.EmulateViewport(360, 740))

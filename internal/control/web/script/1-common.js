@@ -22,8 +22,9 @@ function html(tag, className, ...children) {
   return element;
 }
 
-// What the page shows: the last overview, when it came, whether the next is overdue, and the node that was clicked.
-const shown = { overview: null, at: 0, stale: false, nodes: new Map(), chosen: null };
+// What the page shows: the last overview, when it came, whether the next is overdue, the node that was clicked,
+// a function that was asked for and is not there, and how to draw the tooltip again.
+const shown = { overview: null, at: 0, stale: false, nodes: new Map(), chosen: null, replaced: "", tip: null };
 
 // prepare clears a canvas, at the screen's resolution, and returns what drawing needs.
 function prepare(canvas) {
@@ -63,7 +64,7 @@ function describe(node) {
   if (node.down) return ["does not answer"];
   const modes = MODES.filter((mode) => node.instances?.[mode]).map((mode) => `${node.instances[mode]} ${mode}`);
   const { image } = node;
-  const origin = image?.source ? `${placedAs(modeOf(image))} from ${image.source}` : "image from its own disk";
+  const origin = image?.source ? `${placedAs(modeOf(image))} from ${image.source}` : image?.from_disk ? "image from its own disk" : "image from no other node";
   return [
     `${plural(instancesOf(node), "instance")}${modes.length ? ` (${modes.join(", ")})` : ""}, ${plural(node.rights ?? 0, "right")}, room for ${node.room}`,
     `heat ${node.heat.toFixed(2)}, ${node.slots_used ?? 0} of ${node.slots} link slots`,
@@ -74,8 +75,13 @@ function describe(node) {
 }
 
 function showTip(event, name) {
-  const node = shown.nodes.get(name);
-  placeTip(event, node && [name, ...describe(node)]);
+  holdTip(event, () => shown.nodes.has(name) && [name, ...describe(shown.nodes.get(name))]);
+}
+
+// holdTip keeps the tooltip as fresh as the page, for as long as the pointer rests.
+function holdTip(event, linesNow) {
+  shown.tip = () => placeTip(event, linesNow());
+  shown.tip();
 }
 
 function placeTip(event, lines) {
@@ -83,6 +89,6 @@ function placeTip(event, lines) {
   tip.hidden = !lines;
   if (!lines) return;
   tip.textContent = lines.join("\n");
-  tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
+  tip.style.left = `${Math.max(0, Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8))}px`;
   tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
 }

@@ -84,20 +84,17 @@ function drawFigures({ nodes, function: fn }) {
 }
 
 function scaleOutRows(s) {
+  const ending = s.outcome === "short" ? "given up after" : `${s.outcome} in`;
   return html("tbody", "",
     html("tr", "",
       html("td", "quiet", clock(s.began)),
       html("td", "", s.site ? `site ${s.site}` : "on request"),
       html("td", "", s.outcome ? `${whole(Math.min(s.ready, s.wanted))} of ${whole(s.wanted)}` : `wants ${whole(s.wanted)}`),
-      html("td", s.outcome ?? "quiet", s.outcome ? `${s.outcome} in ${duration(s.seconds ?? 0)}` : "under way")),
+      html("td", s.outcome ?? "quiet", s.outcome ? `${ending} ${duration(s.seconds ?? 0)}` : "under way")),
     s.reason ? html("tr", "", Object.assign(html("td", "quiet reason", s.reason), { colSpan: 4 })) : "");
 }
 
-// Rows that read the same stay in place, and so does a selection in them.
 function drawScaleOuts({ scale_outs: scaleOuts }) {
-  const table = byId("scale-outs");
   const groups = scaleOuts?.length ? scaleOuts.map(scaleOutRows) : [html("tbody", "", html("tr", "", html("td", "quiet", "None yet.")))];
-  for (const old of [...table.children]) if (!groups.some((group) => group.isEqualNode(old))) old.remove();
-  groups.forEach((group, i) => group.isEqualNode(table.children[i]) || table.insertBefore(group, table.children[i]));
-  while (table.children.length > groups.length) table.lastChild.remove();
+  replaceChanged(byId("scale-outs"), groups);
 }

@@ -5,7 +5,7 @@ const [PAST_SECONDS, STEP_SECONDS] = [900, 5];
 // Steps are by their end, and only periods with requests have one.
 const past = { steps: new Map(), end: 0, missing: 0, recent: 0, wholeAt: -Infinity };
 
-const lostOf = (step) => step.refused + step.failed + step.late;
+const lostOf = (step) => step.refused + step.failed + step.late + step.errors;
 const endedOf = (step) => step.answered + step.refused + step.failed;
 const millis = (ms) => (ms < 1 ? "<1 ms" : duration(ms / 1000));
 
@@ -100,7 +100,7 @@ function drawPast() {
 }
 
 function describeLosses(steps) {
-  const counts = ["refused", "failed", "late"].map((key) => [sum(steps, (step) => step[key]), key]);
+  const counts = ["refused", "failed", "late", "errors"].map((key) => [sum(steps, (step) => step[key]), key === "errors" ? "with 5xx" : key]);
   return counts.filter(([count]) => count > 0).map(([count, key]) => `${whole(count)} ${key}`).join(", ");
 }
 
@@ -118,17 +118,28 @@ function pastFigures() {
   ];
 }
 
-// showStep describes the step nearest to the pointer, since a step may be a pixel wide.
+const FINGER_PIXELS = 12;
+
+// showStep describes the step nearest to the pointer, since a step may be a pixel wide. A finger covers many, and gets one with losses.
 function showStep(event) {
-  const distance = (step) => Math.abs(step.end - STEP_SECONDS / 2 - event.target.timeAt(event.offsetX));
-  const [step] = [...past.steps.values()].filter((s) => distance(s) < 2 * STEP_SECONDS).sort((a, b) => distance(a) - distance(b));
+  const { target, offsetX } = event;
+  const finger = event.pointerType === "touch";
+  holdTip(event, () => {
+    const distance = (step) => Math.abs(step.end - STEP_SECONDS / 2 - target.timeAt(offsetX));
+    const reach = Math.max(2 * STEP_SECONDS, finger ? target.timeAt(FINGER_PIXELS) - target.timeAt(0) : 0);
+    const near = [...past.steps.values()].filter((s) => distance(s) < reach).sort((a, b) => distance(a) - distance(b));
+    return describeStep((finger && near.find(lostOf)) || near[0]);
+  });
+}
+
+function describeStep(step) {
   const [p50, p99] = [0.5, 0.99].map((share) => step && quantile(step, share));
-  placeTip(event, step && [
+  return step && [
     `${STEP_SECONDS} s up to ${clock(step.end * 1000)}`,
-    `${whole(step.answered)} answered${step.errors ? `, ${whole(step.errors)} with 5xx` : ""}`,
+    `${whole(step.answered)} answered`,
     describeLosses([step]),
     p50 !== null && `median ${millis(p50)}, p99 ${millis(p99)}`,
-  ].filter(Boolean));
+  ].filter(Boolean);
 }
 
 function drawSchedule({ windows }) {

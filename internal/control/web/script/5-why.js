@@ -12,10 +12,10 @@ function choose(name) {
   moveTree();
 }
 
-// askStory asks again when the revision changes, or the node's image does.
-async function askStory({ name, image, orphan }) {
+// askStory asks again when the revision changes, or the node's image, or whether it answers.
+async function askStory({ name, image, orphan, down }) {
   const fn = shown.overview.function;
-  const subject = JSON.stringify([name, fn.snapshot, image && image.percent === 100, orphan]);
+  const subject = JSON.stringify([name, fn.snapshot, image && image.percent === 100, orphan, down]);
   if (subject === told.subject) return;
   told.subject = subject;
   byId("why-story").replaceChildren(html("h3", "", "Asking its planner…"));
@@ -52,7 +52,8 @@ function tell(story) {
   const steps = story.map((event) => html("tr", "", html("td", "quiet", clock(event.time)), html("td", "", wordsFor(event))));
   const history = steps.length ? section("What happened", html("table", "steps", ...steps)) : [];
   if (!why) {
-    const text = node?.stored && !node.image?.source ? "The snapshot is stored on this node's disk, so no planner had to send it here."
+    const text = node?.down ? "This node does not answer, so the record of why it was chosen may be out of reach."
+      : node?.stored && !node.image?.source ? "The snapshot is stored on this node's disk, so no planner had to send it here."
       : node?.image ? "The planner that chose this node has restarted, or no longer has the record."
       : "No planner has chosen this node for the function.";
     return [...section("Why here", html("p", "", text)), ...history];

@@ -16,12 +16,21 @@ function showHealth(troubles, otherwise) {
 function showStale(reason) {
   shown.stale = Boolean(reason);
   byId("stale").hidden = !reason;
-  if (!reason) return;
+  byId("function").disabled = shown.stale;
+  if (!reason) return keepWhyClear();
   showHealth([`no news from this node: ${reason}`]);
   const text = `This page is not live${shown.overview ? `: its figures are from ${clock(shown.at)}` : ""}. ` +
     "For a new link, from a node that answers, run: forktree dashboard";
   if (byId("stale").textContent !== text) byId("stale").textContent = text;
+  keepWhyClear();
   drawCanvases();
+}
+
+// keepWhyClear keeps the panel below the banner, wherever the page is scrolled to.
+function keepWhyClear() {
+  const banner = shown.stale ? byId("stale").offsetHeight + 24 : 0;
+  const header = document.querySelector("header");
+  byId("why").style.setProperty("--top", banner ? `${header.offsetTop + header.offsetHeight + banner}px` : "");
 }
 
 // describeRevisions gives the main revision first. It has shares and instances only if there is another.
@@ -53,10 +62,13 @@ function drawHeader({ nodes, functions, function: fn, catalog_down: catalogDown 
 
 const isShown = (fn) => fn.name === shown.overview?.function.name && fn.deletions === shown.overview.function.deletions;
 
-function show(overview) {
+function show(overview, asked) {
+  if (asked && asked !== overview.function.name) shown.replaced = asked;
+  else if (shown.replaced === overview.function.name) shown.replaced = "";
   const another = !isShown(overview.function);
   if (another) {
     forgetPast();
+    forgetCauses();
     Object.assign(load, { nodes: new Map(), points: [] });
     [tree.forks, shown.chosen] = [new Map(), null];
   }
@@ -64,8 +76,9 @@ function show(overview) {
   showStale(null);
   shown.nodes = new Map(overview.nodes.map((node) => [node.name, node]));
   recordLoad(overview.nodes);
-  for (const draw of [drawHeader, drawReadiness, drawFigures, drawSites, drawScaleOuts, drawSchedule, drawChosen]) draw(overview);
+  for (const draw of [drawHeader, drawNotices, drawReadiness, drawFigures, drawCauses, drawSites, drawScaleOuts, drawSchedule, drawChosen]) draw(overview);
   drawCanvases();
+  shown.tip?.();
   if (another) askPast();
 }
 
@@ -82,13 +95,15 @@ async function askPast() {
   if (!answer || !isShown(fn)) return;
   if (!recent) past.wholeAt = now;
   recordPast(answer);
+  askCauses();
 }
 
 // A hidden tab asks nothing, and the fleet then gathers nothing.
 async function poll() {
   const overdue = setTimeout(showStale, OVERDUE_MS, "it does not answer");
   try {
-    if (!document.hidden) show(await ask("status", { function: byId("function").value || location.hash.slice(1) }));
+    const asked = byId("function").value || location.hash.slice(1);
+    if (!document.hidden) show(await ask("status", { function: asked }), asked);
   } catch (error) {
     showStale(error.message || "it gave an error");
   }
@@ -97,7 +112,10 @@ async function poll() {
 }
 
 history.replaceState(null, "", `/dashboard/${location.hash}`); // takes the spent ticket out of the address bar
-byId("function").onchange = ({ target }) => history.replaceState(null, "", `#${target.value}`); // for a reload
+byId("function").onchange = ({ target }) => {
+  shown.replaced = "";
+  history.replaceState(null, "", `#${target.value}`); // for a reload
+};
 byId("tree").onclick = (event) => shown.overview && choose(forkAt(event));
 byId("tree").onpointermove = (event) => {
   showTip(event, forkAt(event));
@@ -107,8 +125,11 @@ byId("sites").onclick = ({ target }) => target.dataset.node && choose(target.dat
 byId("sites").onpointermove = (event) => showTip(event, event.target.dataset.node);
 byId("tree").onpointerleave = byId("sites").onpointerleave = showTip;
 byId("why-close").onclick = () => choose(null);
-onkeydown = ({ key }) => key === "Escape" && shown.chosen && choose(null);
-for (const id of ["past", "latency"]) Object.assign(byId(id), { onpointermove: showStep, onpointerleave: showTip });
-onresize = drawCanvases;
+addEventListener("keydown", ({ key }) => key === "Escape" && shown.chosen && choose(null)); // onkeydown would cancel every key for which this is false
+// A finger leaves as it is lifted, so its tooltip stays until the next touch or scroll.
+const leaveChart = (event) => event.pointerType !== "touch" && showTip(event);
+for (const id of ["past", "latency"]) Object.assign(byId(id), { onpointermove: showStep, onpointerdown: showStep, onpointerleave: leaveChart });
+for (const type of ["pointerdown", "scroll"]) addEventListener(type, (event) => showTip(event), { capture: true });
+onresize = () => [drawCanvases, keepWhyClear].forEach((draw) => draw());
 setInterval(askPast, (STEP_SECONDS * 1000) / 2);
 poll();
