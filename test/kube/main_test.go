@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/control/api/client"
 	"github.com/forktree/forktree/internal/lab/debimage"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 	"github.com/forktree/forktree/internal/testkit/testenv"
@@ -122,10 +124,18 @@ func (c *cluster) await(text, program string, args ...string) (out string) {
 	return out
 }
 
-// scale waits for the total. One command would not do, since it gives up on a node that takes 4 s to answer.
+// scale repeats the command only if no node answered its ping within 4 s, as on crowded cores. Nothing has then been asked of any.
 func (c *cluster) scale(args ...string) {
 	c.Helper()
-	c.await("", "forktree", append([]string{"scale"}, args...)...)
+	clustertest.Eventually(c, func() error {
+		_, err := c.try("", "forktree", append([]string{"scale"}, args...)...)
+		if err == nil || !regexp.MustCompile(client.ErrUnreachable.Error()+` \(.*deadline.exceeded`).MatchString(err.Error()) {
+			c.must(err)
+			return nil
+		}
+		c.Log(err)
+		return err
+	})
 }
 
 // apply takes a file of testdata, and pairs of a word in it and what to put there.
