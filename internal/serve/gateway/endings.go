@@ -125,9 +125,13 @@ func (g *Gateway) turnAway(x *Exchange, f *Function, p *problem, id abi.Field) {
 func (g *Gateway) logProblem(x *Exchange, f *Function, answer dispatch.Answer, p *problem) {
 	class := requestlog.Refused
 	switch {
+	case p == mayEnter:
+		return
+	case p == waiting:
+		class = requestlog.Waiting
 	case p.mayHaveRun:
 		class = requestlog.Failed
-	case p == rateLimited, p.status < http.StatusInternalServerError && p.status != http.StatusTooManyRequests && p != hungUp:
+	case p == rateLimited, p == sharedPass, p.status < http.StatusInternalServerError && p.status != http.StatusTooManyRequests && p != hungUp:
 		class = requestlog.Rejected
 	}
 	g.log(x, f, class, answer, requestlog.Kind{Status: p.status, Code: p.code, Detail: p.detail, MayHaveRun: p.mayHaveRun})

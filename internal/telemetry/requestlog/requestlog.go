@@ -31,10 +31,11 @@ const (
 	Failed                // the platform failed, and the function may have run
 	Errored               // the function answered with 5xx
 	Rejected              // the request itself was at fault, in the platform's eyes or the function's
+	Waiting               // a waiting room told its buyer to wait
 	classes
 )
 
-var classNames = [classes]string{"refused", "late", "failed", "errored", "rejected"}
+var classNames = [classes]string{"refused", "late", "failed", "errored", "rejected", "waiting"}
 
 const (
 	// DiskBytes is each class's room.
