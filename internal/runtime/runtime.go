@@ -170,11 +170,11 @@ type Settler interface {
 	Settle(ctx context.Context) error
 }
 
-// A Pipeliner is an Instance that can be given its next request while all its lanes
+// A Pipeliner is an Instance that can be given its next requests while all its lanes
 // are taken. It then goes on without waiting for the node, whose threads may be
 // kept from a core for longer than a request takes.
 type Pipeliner interface {
-	// InvokePipelined is Invoke for one more caller than lanes, and also says how long the
+	// InvokePipelined is Invoke for pool.MostFollowers more callers than lanes, and also says how long the
 	// request had the instance. If it has not begun within patience, it returns
 	// ErrOccupied. The answer need not be whole, as with a Streamer.
 	InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) (_ exchange.Answer, took time.Duration, _ error)

@@ -97,6 +97,8 @@ type Pool struct {
 	alarmed bool
 	calmAt  time.Duration // when a request last had no wait here, or found no instance
 
+	rankedUntil time.Duration // until when requests are expected to pass others in the queue
+
 	turns    pool.Turns // between the two revisions of a split
 	remixer  pool.Remixer
 	lastMain string // see noteMain

@@ -15,6 +15,9 @@ const maxQueue = 4096
 // lookAgain is how often a pool is sized while it has a queue. Behind slow requests nothing else happens that would do it.
 const lookAgain = 10 * time.Millisecond
 
+// ranksLinger is how long a pool expects further requests that pass others, once one has.
+const ranksLinger = 5 * time.Second
+
 // A Waiter is a request's place in the queue, which is in the order of Rank, and first come, first served within one.
 type Waiter struct {
 	Request Request
@@ -58,7 +61,11 @@ func (p *Pool) Enqueue(w *Waiter) bool {
 		p.grant(nil)
 	}
 	w.since = p.host.Now()
-	if ahead, _ := p.placeFor(w.Rank); ahead != nil {
+	ahead, passed := p.placeFor(w.Rank)
+	if passed > 0 {
+		p.rankedUntil = w.since + ranksLinger
+	}
+	if ahead != nil {
 		w.place = p.queue.InsertAfter(w, ahead)
 	} else {
 		w.place = p.queue.PushFront(w)
@@ -127,7 +134,7 @@ func (p *Pool) Reroute(most int) {
 // Release frees one of an instance's lanes.
 func (p *Pool) Release(in *Instance) {
 	in.Busy--
-	if in.Busy == in.Lanes {
+	if in.Busy >= in.Lanes {
 		p.lined--
 	}
 	p.Offer(in)
@@ -141,7 +148,7 @@ func (p *Pool) Offer(in *Instance) {
 			in.Busy++
 			p.grant(in)
 		}
-		if in.Busy == in.Lanes && p.mayLineUp(in) {
+		for in.Busy >= in.Lanes && p.mayLineUp(in) {
 			in.Busy++
 			p.lined++
 			p.grant(in)
@@ -157,10 +164,19 @@ func (p *Pool) Offer(in *Instance) {
 	p.Reconcile()
 }
 
-// mayLineUp says whether a busy instance is to be given its next request now.
+// mayLineUp says whether a busy instance is to be given a further request now.
 func (p *Pool) mayLineUp(in *Instance) bool {
 	return p.queue.Len() > 0 && len(in.claims) == 0 && in.Process.TakesNext() &&
-		p.Sizer.LinesUp(p.ready, p.Queued()) && p.mayKeepAll() && !p.Mixed() && p.window() == 0 && p.bonds == 0
+		in.Busy-in.Lanes < p.followers() && p.mayKeepAll() && !p.Mixed() && p.window() == 0 && p.bonds == 0
+}
+
+// followers is how many requests may wait at each instance. Nothing passes those, so it is one at most while ranks are mixed.
+func (p *Pool) followers() int {
+	followers := p.Sizer.Followers(p.ready, p.Queued())
+	if followers > 1 && p.host.Now() < p.rankedUntil {
+		return 1
+	}
+	return followers
 }
 
 func (p *Pool) setAlarm() {

@@ -247,12 +247,19 @@ func (s *Sizer) drainTime() time.Duration {
 // routed again.
 const LinePatience = 40 * time.Millisecond
 
-// LinesUp reports whether busy instances should be handed their next requests.
-// That ties a request to an instance that may turn out slow. So it is done only
-// when there is one waiting for each, and a late hand-over would cost a short
-// request much of its time.
-func (s *Sizer) LinesUp(ready, queued int) bool {
-	return queued >= ready && s.Pace() <= LinePatience/2 && s.Stall <= s.Pace()
+// MostFollowers bounds the requests that wait at one instance.
+const MostFollowers = 8
+
+// Followers is how many next requests each busy instance should be handed, so that it works on while the node
+// waits for a core. That ties them to an instance that may turn out slow. So it is done only when there is one
+// waiting for each, and only for as many as it will soon begin. Beyond the first, half of the queue is left for whichever
+// instance is quickest. journal/decisions/several-followers.md has the evidence.
+func (s *Sizer) Followers(ready, queued int) int {
+	if s.Stall > s.Pace() {
+		return 0
+	}
+	each := queued / max(ready, 1)
+	return min((each+1)/2, int(LinePatience/2/s.Pace()), MostFollowers)
 }
 
 // Wait is how long a request that came now would wait, for an instance and then

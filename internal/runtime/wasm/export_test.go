@@ -47,12 +47,15 @@ func SendStray(clone runtime.Instance, request []byte) {
 func HoldLane(clone runtime.Instance) (followed func() bool, answer func()) {
 	l := &clone.(*instance).line
 	r, _ := l.join(nil, nil)
-	followed = func() bool {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		return l.follower != nil
-	}
-	return followed, func() { _ = l.answer(r.ticket, nil) }
+	return func() bool { return Followers(clone) > 0 }, func() { _ = l.answer(r.ticket, nil) }
+}
+
+// Followers counts the requests that wait for a lane.
+func Followers(clone runtime.Instance) int {
+	l := &clone.(*instance).line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.followers)
 }
 
 // Overrun sends one request with a timeout of its own, which it is to run past.

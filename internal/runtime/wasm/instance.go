@@ -15,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/outbound"
@@ -79,7 +80,7 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
 	in.caller = r.services.Calls.NewCaller(fn)
 	in.services, in.retiring = &r.services, make(chan struct{})
-	in.stopping, in.line.places = make(chan struct{}), make([]*request, fn.Lanes()+1)
+	in.stopping, in.line.places = make(chan struct{}), make([]*request, fn.Lanes()+pool.MostFollowers)
 	in.calls.open, in.calls.idle = map[wire.CallID]context.CancelFunc{}, make(chan func())
 	go in.serveTraffic()
 	go in.supervise()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/memory/image/memfile"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -21,19 +22,19 @@ var (
 	errStalled = fmt.Errorf("%w: it stalled with the requests before", runtime.ErrNotStarted)
 )
 
-// A line holds an instance's open requests: one in each lane, and one more that follows, for the first lane to become free.
+// A line holds an instance's open requests: one in each lane, and a few that follow, for the first lanes to become free.
 type line struct {
-	mu       sync.Mutex
-	claims   *wire.Claims
-	places   []*request // one more than there are lanes
-	open     int
-	follower *request
-	joined   uint64        // requests so far, which numbers their tickets
-	overdue  int           // open requests for which nobody waits
-	refusal  error         // why no more may join
-	hurried  chan struct{} // closed when requests are no longer waited for
-	hurry    func()        // closes it
-	drained  chan struct{} // closed once there is a refusal, and nobody waits for a request
+	mu        sync.Mutex
+	claims    *wire.Claims
+	places    []*request // pool.MostFollowers more than there are lanes
+	open      int
+	followers []*request    // in the order in which they were sent
+	joined    uint64        // requests so far, which numbers their tickets
+	overdue   int           // open requests for which nobody waits
+	refusal   error         // why no more may join
+	hurried   chan struct{} // closed when requests are no longer waited for
+	hurry     func()        // closes it
+	drained   chan struct{} // closed once there is a refusal, and nobody waits for a request
 }
 
 // A request's fields are under the line's lock until done is closed.
@@ -72,7 +73,7 @@ func (l *line) openClaims() (*os.File, error) {
 	return file, nil
 }
 
-func (l *line) lanes() int { return len(l.places) - 1 }
+func (l *line) lanes() int { return len(l.places) - pool.MostFollowers }
 
 func (l *line) hasFreeLane() bool {
 	l.mu.Lock()
@@ -94,8 +95,8 @@ func (l *line) join(dst []byte, caller *calls.Request) (*request, error) {
 	l.joined++
 	r := &request{ticket: wire.NewTicket(l.joined, place), began: time.Now(), alone: l.open == 0, done: make(chan struct{}), response: dst}
 	r.calls, r.parts = caller, make(chan []byte)
-	if l.open == l.lanes() {
-		l.follower, r.followed = r, true
+	if l.open >= l.lanes() {
+		l.followers, r.followed = append(l.followers, r), true
 	} else {
 		r.calls.Begin()
 	}
@@ -143,11 +144,11 @@ func (l *line) answer(ticket wire.Ticket, response []byte) error {
 func (l *line) review(r *request, patience, timeout time.Duration) (again time.Duration, overdue bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch waited := time.Since(r.began); {
+	switch waited, follows := time.Since(r.began), slices.Contains(l.followers, r); {
 	case l.places[r.ticket.Place()] != r:
-	case r == l.follower && waited < patience:
+	case follows && waited < patience:
 		return min(patience-waited, timeout), false
-	case r == l.follower:
+	case follows:
 		// A worker takes it only after answering another, so if it is too late to leave, its lane is about to come.
 		if l.claims.Take(r.ticket) {
 			l.end(r, runtime.ErrOccupied)
@@ -170,8 +171,10 @@ func (l *line) refuse() {
 	if l.refusal != nil {
 		return
 	}
-	if r := l.follower; r != nil && l.claims.Take(r.ticket) {
-		l.end(r, errEnding)
+	for _, r := range slices.Backward(l.followers) { // ending one moves only those behind it
+		if l.claims.Take(r.ticket) {
+			l.end(r, errEnding)
+		}
 	}
 	l.refusal = errEnding
 	l.noteIfDrained()
@@ -199,10 +202,13 @@ func (l *line) close(cause error) {
 
 // end needs the lock.
 func (l *line) end(r *request, err error) {
-	if l.follower != nil {
-		l.follower.began = time.Now()
-		l.follower.calls.Begin()
-		l.follower = nil
+	if at := slices.Index(l.followers, r); at >= 0 {
+		l.followers = slices.Delete(l.followers, at, at+1)
+	} else if len(l.followers) > 0 {
+		next := l.followers[0]
+		l.followers = slices.Delete(l.followers, 0, 1)
+		next.began = time.Now()
+		next.calls.Begin()
 	}
 	r.calls.End()
 	l.places[r.ticket.Place()], r.err = nil, err

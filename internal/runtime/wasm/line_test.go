@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 )
@@ -89,6 +90,36 @@ func TestFollowerLeavesASlowRequestWithoutRunning(t *testing.T) {
 	}
 }
 
+// The one in the middle leaves, which must give no other a lane.
+func TestFollowersRunInTurnThoughOneLeaves(t *testing.T) {
+	s := unruly(t)
+	w := newWitness(t, &s)
+	clone := s.clone(t)
+	outcomes := []<-chan error{startInLine(clone, w.uri("/wait"))}
+	<-w.entered
+	for i := range pool.MostFollowers {
+		if i == pool.MostFollowers/2 {
+			if _, err := inLine(clone, w.uri("/left"), nil, time.Millisecond); !errors.Is(err, runtime.ErrOccupied) {
+				t.Fatalf("the one with no patience got %v", err)
+			}
+		}
+		outcomes = append(outcomes, startInLine(clone, w.uri(fmt.Sprint("/", i))))
+		eventually(t, "it follows those before it", func() bool { return wasm.Followers(clone) == i+1 })
+	}
+	if _, err := inLine(clone, w.uri("/left"), nil, patience); !errors.Is(err, runtime.ErrOccupied) {
+		t.Fatalf("one too many got %v", err)
+	}
+	close(w.leave)
+	for i, outcome := range outcomes {
+		if err := <-outcome; err != nil {
+			t.Errorf("request %d got %v", i, err)
+		}
+	}
+	if w.saw("/left") || wasm.Followers(clone) != 0 {
+		t.Errorf("one that left ran: %v; %d still follow", w.saw("/left"), wasm.Followers(clone))
+	}
+}
+
 func TestFollowerOfARequestThatDiesHasNotStarted(t *testing.T) {
 	s := unruly(t)
 	w := newWitness(t, &s)
@@ -118,7 +149,7 @@ func TestAnswerOutOfTurnIsNeverPassedOn(t *testing.T) {
 	awaitGone(t, clone)
 }
 
-// One more caller than lanes mixes requests that fit the pipe, that do not, that call out and that
+// More callers than lanes mix requests that fit the pipe, that do not, that call out and that
 // make much garbage, with little patience, while it is frozen and then killed.
 func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 	s := unruly(t)
@@ -160,7 +191,7 @@ func checkAnswersInLine(t *testing.T, s subject) {
 	for round := range uint64(20) {
 		clone := s.clone(t)
 		var callers sync.WaitGroup
-		for caller := range uint64(s.fn.Lanes() + 1) {
+		for caller := range uint64(s.fn.Lanes()) + 1 + round%pool.MostFollowers {
 			callers.Go(func() {
 				for random := rand.New(rand.NewPCG(round, caller)); call(clone, random) == nil; {
 				}
