@@ -25,8 +25,8 @@ func (f Function) ReadyRequest() []byte {
 }
 
 // HookRequest returns the request for a hook. It may add to the header.
-func (f Function) HookRequest(path string, header http.Header) []byte {
-	return f.ownRequest(http.MethodPost, path, header, nil)
+func (f Function) HookRequest(path string, header http.Header, body []byte) []byte {
+	return f.ownRequest(http.MethodPost, path, header, body)
 }
 
 func (f Function) ownRequest(method, path string, header http.Header, body []byte) []byte {

@@ -179,6 +179,7 @@ func settingsOf(f *Function) settings {
 
 		"before_checkpoint": &f.BeforeCheckpoint,
 		"connection_limits": &f.ConnectionLimits,
+		"refresh":           &f.Refresh,
 
 		"scratch_volumes":     &f.ScratchVolumes,
 		"insecure_registries": &f.InsecureRegistries,

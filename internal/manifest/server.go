@@ -45,6 +45,7 @@ type Server struct {
 	AfterClone string   `json:"after_clone,omitempty"` // a path that each clone is sent a POST at, before any traffic
 
 	BeforeCheckpoint string `json:"before_checkpoint,omitempty"` // a path that the parent is sent a POST at, after its warm-up
+	Refresh          string `json:"refresh,omitempty"`           // one that it is sent a POST at once it has been restored, to bring its data up to date
 
 	// These secrets are given to the parent, so they are in the snapshot.
 	StartSecrets []string          `json:"start_secrets,omitempty"` // as files
@@ -112,6 +113,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(f.Ready == "", "ready", advice)
 		require(f.AfterClone == "", "after_clone", advice)
 		require(f.BeforeCheckpoint == "", "before_checkpoint", advice)
+		require(f.Refresh == "", "refresh", advice+"; see sdk.OnRefresh")
 		require(len(f.StartSecrets) == 0, "start_secrets", advice)
 		require(len(f.SecretEnv) == 0, "secret_env", advice)
 		require(len(f.ConnectionLimits) == 0, "connection_limits", advice+"; see database_connections")
@@ -140,6 +142,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	require(isPath(f.Ready) || hasImage && f.Ready == "", "ready", "must be a path such as /healthz, which answers 200 once the server is warm")
 	require(f.AfterClone == "" || isPath(f.AfterClone), "after_clone", "%q is not a path that starts with /", f.AfterClone)
 	require(f.BeforeCheckpoint == "" || isPath(f.BeforeCheckpoint), "before_checkpoint", "%q is not a path that starts with /", f.BeforeCheckpoint)
+	require(f.Refresh == "" || isPath(f.Refresh), "refresh", "%q is not a path that starts with /", f.Refresh)
 	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
 	for _, name := range f.ScratchVolumes {
 		require(strings.HasPrefix(name, "/"), "scratch_volumes", "%q is not a path that starts with /", name)

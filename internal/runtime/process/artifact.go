@@ -3,6 +3,7 @@ package process
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,7 +16,8 @@ import (
 
 // Artifact implements runtime.Runtime.
 func (r *processRuntime) Artifact(ctx context.Context, img *image.Image) (runtime.Artifact, error) {
-	if err := awaitCode(ctx, img); err != nil {
+	p, err := readPlatform(img.Manifest())
+	if err := cmp.Or(err, p.checkNoInput(), awaitCode(ctx, img)); err != nil {
 		return nil, err
 	}
 	artifact, err := recoverArtifact(codeOf(img), imageReader{ctx, img})

@@ -82,6 +82,9 @@ func (w *warmup) capture(ctx context.Context, fragile bool) (e parentEvidence, e
 	defer j.Close()
 	p, err := w.startParent(ctx, j)
 	if err != nil {
+		if w.base != nil && p.log != nil { // its calls may have been held back
+			e.called = p.log.soFar()
+		}
 		return e, err
 	}
 	defer p.letFinish()
@@ -124,7 +127,7 @@ func (w *warmup) capture(ctx context.Context, fragile bool) (e parentEvidence, e
 // One that is fragile has died of that before.
 func (w *warmup) settle(ctx context.Context, p parent, fragile bool, e *parentEvidence) (err error) {
 	defer w.limit(ctx, p.instance, "see what it does when it has no request")()
-	if e.findings = p.checkHooksReach(ctx); e.findings == nil {
+	if e.findings = cmp.Or(p.checkHooksReach(ctx), p.checkRefreshReaches()); e.findings == nil {
 		if err := p.beforeCheckpoint(); err != nil {
 			return err
 		}

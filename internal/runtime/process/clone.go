@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
@@ -52,6 +53,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	}
 	go in.watch(img, newBudget(spec, t.platform))
 	go in.watchFiles()
+	in.stopWith(t.platform.InputHolder)
 	return in, nil
 }
 
@@ -98,10 +100,7 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
-	if reconnects := t.platform.Reconnects; len(reconnects) > 0 { // calls might fail meanwhile
-		in.awaitConnections(ctx, reconnects, longestPause)
-		in.awaitRest(ctx, longestPause) // for the handshakes
-	}
+	in.awaitReconnections(ctx, t.platform.Reconnects)
 	if err := b.overdue.judge(ctx, in); err != nil {
 		return err
 	}
@@ -120,6 +119,14 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 		return in.postMortem("starting a clone", err)
 	}
 	return nil
+}
+
+// awaitReconnections is for a restored server, whose calls might fail until it has them.
+func (in *instance) awaitReconnections(ctx context.Context, reconnects hostCounts) {
+	if len(reconnects) > 0 {
+		in.awaitConnections(ctx, reconnects, longestPause)
+		in.awaitRest(ctx, longestPause) // for the handshakes
+	}
 }
 
 // awaitReady asks at the manifest's ready path until the answer says so.
@@ -184,12 +191,9 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 		return err
 	}
 	restoration := &criu.Restoration{
-		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead,
-		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies,
-			ReadOnly: t.image.ReadOnly, Writable: t.image.Writable, StopSignal: t.image.StopSignal,
-			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + scratchPath,
-			Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds)},
+		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, SetUp: t.setUp(in.fn),
 	}
+	restoration.SetUp.Mark = b.files.Mark != nil
 	if in.pid, err = t.tool.Restore(ctx, restoration); err == nil && b.hold != nil {
 		err = b.hold()
 	}
@@ -200,12 +204,24 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 		in.end()
 		return fmt.Errorf("restoring: %w", err)
 	}
-	// This wakes an event loop that has miscounted its sleep. libuv's does, after
-	// more milliseconds than 31 bits hold, and would serve before it ran its timers.
+	in.wakeLoop()
+	return nil
+}
+
+// setUp returns the settings of a cell in which the template's server is restored.
+func (t *template) setUp(fn manifest.Function) warden.Order {
+	return warden.Order{
+		Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, Writable: t.image.Writable,
+		StopSignal: t.image.StopSignal, MemoryLimit: fn.MemoryLimitBytes, Scratch: "/" + scratchPath, Notes: reseed.Notes(t.platform.Seeds),
+	}
+}
+
+// wakeLoop wakes an event loop that has miscounted its sleep. libuv's does, after
+// more milliseconds than 31 bits hold, and would serve before it ran its timers.
+func (in *instance) wakeLoop() {
 	if conn, err := in.cell.Dial(in.fn.Port, time.Now()); err == nil {
 		conn.Close()
 	}
-	return nil
 }
 
 // resume lets a restored clone run for the first time.

@@ -171,7 +171,7 @@ func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (run
 	if err != nil {
 		return nil, err
 	}
-	if err := awaitCode(ctx, img); err != nil {
+	if err := cmp.Or(p.checkNoInput(), awaitCode(ctx, img)); err != nil {
 		return nil, err
 	}
 	t, err := r.replicaTemplate(img, spec.Function, p)
@@ -388,7 +388,7 @@ func (t *replicaTemplate) furnish(fn manifest.Function, memory io.ReaderAt) (err
 	if err != nil || t.container == nil {
 		return err
 	}
-	return t.container.serve(t.jail, func(contents io.ReaderAt) io.ReaderAt { return contents })
+	return t.container.serve(t.jail, addedPaths, func(contents io.ReaderAt) io.ReaderAt { return contents })
 }
 
 func (t *replicaTemplate) close() {

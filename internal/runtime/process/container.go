@@ -42,6 +42,7 @@ type container struct {
 	home    string
 	volumes map[string]string // their real paths, by the image's names
 
+	restored           bool     // from a snapshot, for a refresh
 	readOnly, writable []string // for a parent's clones; see volumeMounts
 
 	// The files as the server sees them now. Their contents are the bundle as it came,
@@ -201,10 +202,10 @@ func (c *container) recordParent(contents io.ReaderAt) io.ReaderAt {
 	return &c.parentRead
 }
 
-// serve adds the jail's files to the image's, and mounts the result there. It reads what through returns for the contents.
-func (c *container) serve(j *jail.Jail, through func(io.ReaderAt) io.ReaderAt) error {
+// serve adds some of the jail's files to the image's, and mounts the result there. It reads what through returns for the contents.
+func (c *container) serve(j *jail.Jail, paths []string, through func(io.ReaderAt) io.ReaderAt) error {
 	err := c.edit(func(tree *rootfs.Tree) (err error) {
-		for _, name := range addedPaths {
+		for _, name := range paths {
 			err = errors.Join(err, addFiles(tree, j.Root, name))
 		}
 		return err
@@ -255,7 +256,12 @@ func (c *container) keepChanges(j *jail.Jail, parent *jail.Cell, limit int64) er
 		if err := c.checkVolumesStayed(tree); err != nil {
 			return err
 		}
-		return criu.RenameSockets(j.Root, func(name string) string { return jailsName(tree, name) })
+		return criu.RenameSockets(j.Root, func(name string) string {
+			if c.restored { // CRIU has bound its older sockets by the jail's names
+				name = serversName(name)
+			}
+			return jailsName(tree, name)
+		})
 	})
 }
 

@@ -55,6 +55,12 @@ type platform struct {
 
 	Reconnects hostCounts `json:",omitempty"` // that a clone opens before it is asked anything
 
+	// StartBytes is the size of the processes' pages after the last fresh start, and 0 if this snapshot comes from one.
+	StartBytes int64 `json:",omitempty"`
+	// InputHolder is the process that a refresh has given input, which a fresh start would lack. It is 0 if none has.
+	InputHolder int   `json:",omitempty"`
+	PagesBytes  int64 `json:",omitempty"` // the size of the processes' pages
+
 	ExposedUser uint32 `json:",omitempty"` // see checkNamesake
 
 	// Only snapshots from before the key clone have these.
@@ -71,8 +77,10 @@ type platform struct {
 }
 
 const (
-	// format is that of the snapshots that this release makes, and the latest that it reads.
+	// format is that of the snapshots that this release makes.
 	format = 3
+	// inputFormat is the latest that it reads, and that of one with an InputHolder. Earlier nodes would start replicas of that.
+	inputFormat = 4
 	// clonableFormat is release 0.2's. An earlier checkpoint took /dev/shm for /tmp, and has
 	// inode numbers that Node.js cannot tell apart. No clone of it can be put right.
 	clonableFormat = 2
@@ -140,7 +148,8 @@ func (w *warmup) describe(parent parent, checkpoint criu.Checkpoint) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	p.CRIU = tool.Version()
+	p.CRIU, p.PagesBytes = tool.Version(), checkpoint.PagesBytes
+	w.base.describe(&p)
 	return json.Marshal(p)
 }
 
@@ -171,8 +180,8 @@ func needRoot() error {
 // canStart returns what this node lacks for a replica.
 func (p platform) canStart() error {
 	switch have := thisMachine(); {
-	case p.Format > format:
-		return fmt.Errorf("the snapshot has format %d, and this node reads none after %d; upgrade forktree on it", p.Format, format)
+	case p.Format > inputFormat:
+		return fmt.Errorf("the snapshot has format %d, and this node reads none after %d; upgrade forktree on it", p.Format, inputFormat)
 	case p.Architecture != have.Architecture:
 		return fmt.Errorf("the snapshot was taken on %s, and this node is %s", p.Architecture, have.Architecture)
 	case len(p.Program) > 0 && !slices.ContainsFunc(p.Program, isExecutable):

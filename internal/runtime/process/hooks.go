@@ -54,7 +54,7 @@ func (in *instance) sendBeforeCheckpoint() error {
 		return nil
 	}
 	call := func(c client) error {
-		return in.callHook(c, "before-checkpoint", in.fn.BeforeCheckpoint, http.Header{})
+		return in.callHook(c, "before-checkpoint", in.fn.BeforeCheckpoint, http.Header{}, nil, in.fn.Timeout)
 	}
 	l := in.listeners()
 	if len(l.onPort) <= 1 || l.proxied(in.cell) {
@@ -111,13 +111,13 @@ func forEach(workers map[jail.Process]jail.Conn, do func(jail.Process, jail.Conn
 func (in *instance) callAfterClone(c client) error {
 	var seed [32]byte
 	rand.Read(seed[:])
-	return in.callHook(c, "after-clone", in.fn.AfterClone, http.Header{seedHeader: {hex.EncodeToString(seed[:])}})
+	return in.callHook(c, "after-clone", in.fn.AfterClone, http.Header{seedHeader: {hex.EncodeToString(seed[:])}}, nil, in.fn.Timeout)
 }
 
-func (in *instance) callHook(c client, name, path string, header http.Header) error {
+func (in *instance) callHook(c client, name, path string, header http.Header, body []byte, limit time.Duration) error {
 	header.Set(instanceHeader, in.id)
 	var answer abi.Response
-	response, _, err := c.do(context.Background(), nil, in.fn.HookRequest(path, header), time.Now().Add(in.fn.Timeout))
+	response, _, err := c.do(context.Background(), nil, in.fn.HookRequest(path, header, body), time.Now().Add(limit))
 	if err == nil {
 		answer, err = abi.ParseResponse(response)
 	} else if cause := cmp.Or(in.cell.OutOfMemory(), in.cell.Err()); cause != nil {

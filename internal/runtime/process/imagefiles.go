@@ -70,15 +70,35 @@ func (c *container) addTo(contents *snapshot.Contents) {
 
 // mount reads s from a jail with a snapshot's code, and mounts the files, if there are any.
 func (s *savedImage) mount(j *jail.Jail, memory io.ReaderAt) error {
+	if err := s.read(j); err != nil || s.index == nil {
+		return err
+	}
+	return rootfs.Serve(s.index, s.InodeShift, io.NewSectionReader(memory, s.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
+}
+
+func (s *savedImage) read(j *jail.Jail) (err error) {
 	if err := readJSON(j.Root, savedImagePath, s); err != nil {
 		return ignoreMissing(err)
 	}
-	index, err := j.Root.ReadFile(indexPath)
-	if err := errors.Join(err, j.Root.Remove(indexPath)); err != nil {
-		return err
+	s.index, err = j.Root.ReadFile(indexPath)
+	return errors.Join(err, j.Root.Remove(indexPath))
+}
+
+// reopen reads s as mount does, and returns the container as it was saved. The caller closes it, also after an error.
+func (s *savedImage) reopen(j *jail.Jail, memory *io.SectionReader, own warden.Account) (*container, error) {
+	if err := s.read(j); err != nil {
+		return nil, err
 	}
-	s.index = index
-	return rootfs.Serve(index, s.InodeShift, io.NewSectionReader(memory, s.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
+	c, err := openBundle(io.NewSectionReader(memory, s.Start, s.BundleBytes), own)
+	if err != nil {
+		return nil, err
+	}
+	added := io.NewSectionReader(memory, s.Start+s.BundleBytes, memory.Size()-s.Start-s.BundleBytes)
+	if _, err = c.added.Seek(0, io.SeekStart); err == nil {
+		_, err = io.Copy(c.added, added)
+	}
+	c.index, c.contents, c.restored = s.index, join(c.original, s.BundleBytes, added), true
+	return c, err
 }
 
 // readAhead has a cell read what the deploy's trial clones did of the files, which a node's first clone would wait for.

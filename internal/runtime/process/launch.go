@@ -44,7 +44,7 @@ func prepareParent(j *jail.Jail, fn manifest.Function, artifact runtime.Artifact
 		return c, order, err
 	}
 	if c != nil {
-		err = c.serve(j, c.recordParent)
+		err = c.serve(j, addedPaths, c.recordParent)
 	}
 	return c, serverOrder(fn, c, env), err
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -39,9 +38,7 @@ func (in *instance) rehearse(sample []byte, n int) error {
 
 // rehearseStart does what start does to a clone: a connection with no request, a request at the ready path, and new connections.
 func (in *instance) rehearseStart() {
-	if conn, err := in.cell.Dial(in.fn.Port, time.Now()); err == nil {
-		conn.Close()
-	}
+	in.wakeLoop()
 	in.askReady()
 	in.kept.closeIdle()
 }

@@ -2,6 +2,7 @@ package process
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -153,18 +154,27 @@ func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template
 	if t.jail, err = t.tool.NewJail(); err != nil {
 		return nil, err
 	}
-	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
-		err = errors.Join(readJSON(t.jail.Root, checkpointPath, &t.checkpoint), t.image.mount(t.jail, memory))
-		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account), criu.Check(t.jail.Root), criu.Seclude(t.jail.Root, t.checkpoint.Account))
-	}
-	if err == nil {
-		names, _ := t.jail.Root.ReadFile(namesPath) // without it there are none
-		t.names = strings.Fields(string(names))
-		t.secrets, err = restoreSecretFiles(t.jail.Root)
+	if err = t.fill(code); err == nil {
+		err = t.image.mount(t.jail, memory)
 	}
 	if err != nil {
 		t.jail.Close()
 		return nil, fmt.Errorf("unpacking the snapshot's files: %w", err)
 	}
 	return t, nil
+}
+
+// fill puts a snapshot's code in the template's jail, and reads it.
+func (t *template) fill(code io.Reader) (err error) {
+	root := t.jail.Root
+	if err := cmp.Or(archive.Unpack(bufio.NewReaderSize(code, 128<<10), root, -1), readJSON(root, checkpointPath, &t.checkpoint)); err != nil {
+		return err
+	}
+	if err := errors.Join(t.jail.NameUser(t.checkpoint.Account), criu.Check(root), criu.Seclude(root, t.checkpoint.Account)); err != nil {
+		return err
+	}
+	names, _ := root.ReadFile(namesPath) // without it there are none
+	t.names = strings.Fields(string(names))
+	t.secrets, err = restoreSecretFiles(root)
+	return err
 }

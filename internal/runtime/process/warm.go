@@ -39,6 +39,7 @@ type warmup struct {
 	fn       manifest.Function
 	artifact runtime.Artifact
 	progress runtime.Progress
+	base     *base // in place of the artifact, for a refresh
 
 	secrets  map[string][]byte // all of the function's, by name
 	given    startSecrets      // to the parent
@@ -57,15 +58,17 @@ type warmup struct {
 
 func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact runtime.Artifact,
 	progress runtime.Progress) (snapshot.Contents, io.Closer, error) {
-	if err := fn.Validate(); err != nil {
+	return (&warmup{runtime: r, fn: fn, artifact: artifact}).snapshot(ctx, progress)
+}
+
+func (w *warmup) snapshot(ctx context.Context, progress runtime.Progress) (_ snapshot.Contents, _ io.Closer, err error) {
+	if err := w.fn.Validate(); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	memory, err := memfile.New("forktree-warmup", 0)
-	if err != nil {
+	if w.memory, err = memfile.New("forktree-warmup", 0); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	w := &warmup{runtime: r, fn: fn, artifact: artifact, memory: memory, whole: make(chan struct{})}
-	w.progress = progress.Redacted(w.redactor.Redact)
+	w.progress, w.whole = progress.Redacted(w.redactor.Redact), make(chan struct{})
 	err = w.run(withWatcher(ctx, progress))
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)
 	if err := cmp.Or(err, seekErr); err != nil {
@@ -90,6 +93,9 @@ func (w *warmup) run(ctx context.Context) error {
 	if err != nil {
 		return preflight.Join(preflight.CheckWarmupHosts(w.fn, parent.called.calls()), parent.findings, err)
 	}
+	if err := w.checkGrowth(); err != nil {
+		return err
+	}
 	w.warnAll(parentWarnings(w.fn, parent))
 	return w.examine(ctx, parent)
 }
@@ -103,26 +109,17 @@ func (w *warmup) Close() error {
 // startParent returns once the server says that it is ready.
 func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err error) {
 	w.container.close() // there is one from an earlier try, or none
+	if w.base != nil {
+		return w.restoreParent(ctx, j)
+	}
 	var order warden.Order
 	if w.container, order, err = prepareParent(j, w.fn, w.artifact, w.given); err != nil {
 		return p, err
 	}
 	w.container.announce(w.fn, w.progress)
-	p = parent{instance: w.runtime.newInstance("warm-up", w.fn), jail: j, log: newCallLog()}
-	for _, value := range w.secrets {
-		p.output.Hide(value)
-	}
-	tap := p.log.tap()
-	tap.Reads = reads.From(ctx)
-	tap.Reads.Begin()
-	if err := p.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
+	if p, err = w.openParent(ctx, j, egress.Config{}); err != nil {
 		return p, err
 	}
-	if err := p.cell.SetAddress(parentAddress); err != nil {
-		p.end()
-		return p, err
-	}
-	p.sleepers = criu.WatchSleepers(p.cell)
 	l, err := p.launch(ctx, order)
 	if err != nil {
 		return p, w.adviseOnSecrets(err)
@@ -131,6 +128,27 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err e
 	if p.cost, err = p.startCost(ctx, l); err != nil {
 		return p, p.postMortem("starting the server", err)
 	}
+	return p, nil
+}
+
+// openParent makes its cell, which is empty.
+func (w *warmup) openParent(ctx context.Context, j *jail.Jail, calls egress.Config) (parent, error) {
+	p := parent{instance: w.runtime.newInstance("warm-up", w.fn), jail: j, log: newCallLog()}
+	for _, value := range w.secrets {
+		p.output.Hide(value)
+	}
+	tap := p.log.tap()
+	tap.Reads, tap.Withholds = reads.From(ctx), calls.Tap.Withholds
+	tap.Reads.Begin()
+	calls.Tap = tap
+	if err := p.open(j, jail.Files{}, calls, func() {}); err != nil {
+		return p, err
+	}
+	if err := p.cell.SetAddress(parentAddress); err != nil {
+		p.end()
+		return p, err
+	}
+	p.sleepers = criu.WatchSleepers(p.cell)
 	return p, nil
 }
 

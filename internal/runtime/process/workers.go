@@ -57,11 +57,11 @@ func (l listeners) supervised(cell *jail.Cell) bool {
 
 // checkHooksReach refuses a server whose requests are answered by processes that a hook cannot be aimed at.
 func (in *instance) checkHooksReach(ctx context.Context) error {
-	if in.fn.AfterClone == "" && in.fn.BeforeCheckpoint == "" {
+	if in.fn.AfterClone == "" && in.fn.BeforeCheckpoint == "" && (in.fn.Refresh == "" || !in.fn.Cloned()) {
 		return nil
 	}
 	refuse := func(because, cure string) error {
-		return fmt.Errorf("a hook would not reach every process that answers requests, because %s. %s, or do without after_clone and before_checkpoint", because, cure)
+		return fmt.Errorf("a hook would not reach every process that answers requests, because %s. %s, or do without hooks", because, cure)
 	}
 	in.awaitRest(ctx, parentRestLimit) // a worker may still be starting
 	l := in.listeners()

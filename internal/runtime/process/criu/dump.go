@@ -38,16 +38,18 @@ type Checkpoint struct {
 	Extents, Anonymous map[int]pager.Extents
 	Marks              map[int]uint64
 	// CopyBytes is the memory that each clone may come to hold without writing to it.
-	CopyBytes int64
-	Files     []string       // regular files that are open or mapped
-	Options   []SocketOption // those that CRIU may lose
-	Loops     []LoopEnd      // of the TCP connections from the server to itself
-	Locks     map[int][]Lock // by process
-	Timed     []string       // the images in which a timer of the kernel's is set
-	Sleeps    []Sleep
-	Holdings  map[int][]holding // by process
-	Datagrams []Datagram
-	Inotify   []inotify.Queue
+	CopyBytes  int64
+	PagesBytes int64          // all that its processes had
+	Files      []string       // regular files that are open or mapped
+	Options    []SocketOption // those that CRIU may lose
+	Loops      []LoopEnd      // of the TCP connections from the server to itself
+	Locks      map[int][]Lock // by process
+	Timed      []string       // the images in which a timer of the kernel's is set
+	Sleeps     []Sleep
+	Holdings   map[int][]holding // by process
+	Datagrams  []Datagram
+	Inotify    []inotify.Queue
+	Origins    map[int]Origin // by process
 }
 
 // ErrNothingLazy is chance: CRIU 3.17 takes all of a process's pages for stack
@@ -93,7 +95,7 @@ func blame(err error) error {
 func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
 	const work = "run/dump"
 	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}, Anonymous: map[int]pager.Extents{}, Holdings: map[int][]holding{}}
-	c.Marks = map[int]uint64{}
+	c.Marks, c.Origins = map[int]uint64{}, map[int]Origin{}
 	var err error
 	c.Output, err = os.Readlink(cell.Path(fmt.Sprint("/proc/1/fd/", warden.OutputFD)))
 	room, raiseErr := cell.RaiseMemoryLimit()
@@ -129,6 +131,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		return c, err
 	}
 	processes, err := s.decode("pstree.img", &pstree.PstreeEntry{})
+	if err == nil {
+		err = s.shareClocks(processes.Entries)
+	}
 	if err != nil {
 		return c, err
 	}
@@ -138,6 +143,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		smaps, err := os.ReadFile(cell.Path(fmt.Sprintf("/proc/%d/smaps", pid)))
 		if err == nil && len(smaps) == 0 {
 			continue // a zombie has no memory
+		}
+		if err == nil {
+			c.Origins[pid], err = s.keepOrigin(cell, pid, string(smaps))
 		}
 		var pinned []uint64
 		if err == nil {
@@ -165,7 +173,7 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 			return c, fmt.Errorf("reading the checkpoint of process %d: %w", pid, err)
 		}
 	}
-	c.CopyBytes = s.allBytes - c.sharedBytes()
+	c.CopyBytes, c.PagesBytes = s.allBytes-c.sharedBytes(), s.allBytes
 	if c.Timed, err = s.prepareTimers(); err != nil {
 		return c, err
 	}
@@ -232,7 +240,7 @@ func (s *splitter) split(pid int, smaps string, pinned []uint64) (pager.Extents,
 	if err != nil {
 		return nil, err
 	}
-	pagesName := fmt.Sprintf("%s/pages-%d.img", Images, index.Entries[0].Message.(*pagemap.PagemapHead).GetPagesId())
+	pagesName := pagesOf(index)
 	pages, err := s.root.Open(pagesName)
 	if err != nil {
 		return nil, err
@@ -256,8 +264,7 @@ func (s *splitter) split(pid int, smaps string, pinned []uint64) (pager.Extents,
 	index.Entries = index.Entries[:1]
 	for _, entry := range runs {
 		run := entry.Message.(*pagemap.PagemapEntry)
-		count := max(run.GetNrPages(), uint64(run.GetCompatNrPages())) // CRIU 4.2 moved it to the first
-		e := pager.Extent{Start: run.GetVaddr(), End: run.GetVaddr() + count*uint64(os.Getpagesize()), Offset: offset}
+		e := extentOf(run, offset)
 		offset += e.End - e.Start
 		// The kernel does not wait for the pages behind /proc/PID/cmdline and environ.
 		if e.Start < space.GetMmEnvEnd() && space.GetMmArgStart() < e.End {
@@ -295,6 +302,16 @@ func (s *splitter) split(pid int, smaps string, pinned []uint64) (pager.Extents,
 		s.rewrite(pagesName, func(f *os.File) error { return errors.Join(gather(f, pages, eager), wipe(f, eager, wiped)) }),
 		s.encode(name, index), s.encode(layoutName, layout),
 	)
+}
+
+// pagesOf returns the name of the file that a page map describes.
+func pagesOf(index *crit.CriuImage) string {
+	return fmt.Sprintf("%s/pages-%d.img", Images, index.Entries[0].Message.(*pagemap.PagemapHead).GetPagesId())
+}
+
+func extentOf(run *pagemap.PagemapEntry, offset uint64) pager.Extent {
+	count := max(run.GetNrPages(), uint64(run.GetCompatNrPages())) // CRIU 4.2 moved it to the first
+	return pager.Extent{Start: run.GetVaddr(), End: run.GetVaddr() + count*uint64(os.Getpagesize()), Offset: offset}
 }
 
 // anonymous returns the addresses of a process's private mappings that have no file.

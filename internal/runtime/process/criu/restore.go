@@ -23,12 +23,12 @@ import (
 // restoreFinished is what CRIU sends its lazy-pages daemon in place of a process.
 const restoreFinished = 0x52535446
 
-// A Restoration is the making of one clone.
+// A Restoration is the making of one clone, or of the parent again.
 type Restoration struct {
 	Checkpoint
 	Jail  *jail.Jail
 	Cell  *jail.Cell           // new, and opened with the pager's anchor and the snapshot's memory
-	Pager *pager.Pager         // it is CRIU's lazy-pages daemon
+	Pager *pager.Pager         // it is CRIU's lazy-pages daemon; nil for the parent, see Checkpoint.AsOriginal
 	SetUp warden.Order         // the settings of the cell's first order
 	Hot   func(chunk int) bool // see Pager.Guard
 
@@ -52,13 +52,18 @@ func (t *Tool) Restore(ctx context.Context, r *Restoration) (pid int, err error)
 		return 0, err
 	}
 	r.age, r.agedAt = age, time.Now()
-	if err := cmp.Or(checkRights(r.Cell, r.Account), checkHoldings(r.Cell, r.Holdings)); err != nil {
+	if err := cmp.Or(checkRights(r.Cell, r.Account, r.Pager != nil), checkHoldings(r.Cell, r.Holdings)); err != nil {
 		return 0, cmp.Or(r.Cell.Err(), err)
 	}
 	if pid, err = r.Cell.OuterPID(r.PID); err != nil {
 		return 0, err
 	}
-	if err := r.Pager.Guard(r.Hot); err != nil {
+	if r.Pager != nil {
+		err = r.Pager.Guard(r.Hot)
+	} else {
+		err = markWiped(r.Cell, r.Origins)
+	}
+	if err != nil {
 		return 0, err
 	}
 	if err := joinLoops(r.Cell, r.Loops); err != nil {
@@ -88,6 +93,11 @@ func (t *Tool) restoreStopped(ctx context.Context, r *Restoration, age time.Dura
 	if err := ageImages(r.Jail.Root, images, r.Timed, age); err != nil {
 		return err
 	}
+	order := t.imageOrder("restore", images, work, "--restore-detached", "--leave-stopped", "--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.OutputFD, r.Output))
+	r.SetUp.Argv, r.SetUp.Env, r.SetUp.Restores, r.SetUp.Parent = order.Argv, order.Env, r.PID, r.Pager == nil
+	if r.Pager == nil {
+		return run(ctx, r.Jail, r.Cell, r.SetUp, work)
+	}
 	dir, err := r.Jail.Root.Open(work)
 	if err != nil {
 		return err
@@ -111,11 +121,9 @@ func (t *Tool) restoreStopped(ctx context.Context, r *Restoration, age time.Dura
 		received <- err
 	}()
 
-	order := t.imageOrder("restore", images, work, "--restore-detached", "--leave-stopped", "--lazy-pages",
-		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.OutputFD, r.Output),
+	r.SetUp.Argv = append(r.SetUp.Argv, "--lazy-pages",
 		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.AnchorFD, warden.AnchorPath),
 		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.MemoryFD, memoryPath))
-	r.SetUp.Argv, r.SetUp.Env, r.SetUp.Restores = order.Argv, order.Env, r.PID
 	if err = run(ctx, r.Jail, r.Cell, r.SetUp, work); err != nil {
 		err = blameEnded(err)
 		r.Cell.Kill(err)

@@ -77,7 +77,7 @@ func (s *splitter) checkFilters() error {
 }
 
 // checkRights looks at every thread of a clone that has not run yet.
-func checkRights(cell *jail.Cell, account warden.Account) error {
+func checkRights(cell *jail.Cell, account warden.Account, paged bool) error {
 	set := fmt.Sprintf("%016x", account.Capabilities())
 	ids := func(id uint32) string { return fmt.Sprint(id, id, id, id) }
 	want := map[string]string{
@@ -87,7 +87,7 @@ func checkRights(cell *jail.Cell, account warden.Account) error {
 	}
 	checked := 0
 	for _, pid := range cell.PIDs() {
-		threads, err := checkThreads(cell.Path(fmt.Sprintf("/proc/%d/task", pid)), want)
+		threads, err := checkThreads(cell.Path(fmt.Sprintf("/proc/%d/task", pid)), want, paged)
 		if checked += threads; err != nil && !hasGone(err) {
 			return err
 		}
@@ -98,7 +98,7 @@ func checkRights(cell *jail.Cell, account warden.Account) error {
 	return nil
 }
 
-func checkThreads(folder string, want map[string]string) (checked int, err error) {
+func checkThreads(folder string, want map[string]string, paged bool) (checked int, err error) {
 	tasks, err := procfile.Anywhere.Open(folder)
 	if err != nil {
 		return 0, err
@@ -111,7 +111,7 @@ func checkThreads(folder string, want map[string]string) (checked int, err error
 			continue // one of CRIU's helpers
 		}
 		if err == nil {
-			err = checkStatus(status, want)
+			err = checkStatus(status, want, paged)
 		}
 		if err != nil {
 			return checked, fmt.Errorf("thread %s of the clone: %w", thread, err)
@@ -123,7 +123,7 @@ func checkThreads(folder string, want map[string]string) (checked int, err error
 
 func hasGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
 
-func checkStatus(status string, want map[string]string) error {
+func checkStatus(status string, want map[string]string, paged bool) error {
 	got := map[string]string{}
 	for line := range strings.Lines(status) {
 		name, value, _ := strings.Cut(line, ":")
@@ -139,7 +139,7 @@ func checkStatus(status string, want map[string]string) error {
 			return fmt.Errorf("its %s is %q, and should be %q", name, got[name], want[name])
 		}
 	}
-	if got["Seccomp_filters"] == "1" {
+	if paged && got["Seccomp_filters"] == "1" {
 		return errors.New("it has only the pager's seccomp filter")
 	}
 	return nil

@@ -18,7 +18,7 @@ func TestThreadWithMoreThanItsRightsIsFound(t *testing.T) {
 		{"\t2\n", "\t1\n", true},
 	} {
 		status := strings.Replace(sound, c.old, c.new, 1)
-		if err := checkStatus(status, want); (err != nil) != c.refused {
+		if err := checkStatus(status, want, true); (err != nil) != c.refused {
 			t.Errorf("%q: got %v", status, err)
 		}
 	}

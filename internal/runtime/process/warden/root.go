@@ -53,7 +53,7 @@ func mountImage(order Order) ([]*volume, error) {
 	// With these features off the parent's changes are plain files, whiteouts and opaque folders.
 	// An instance's are never saved, and it needs redirects to rename the folders that it was given.
 	redirects := "on"
-	if order.Server && order.Replica == nil {
+	if order.Server && order.Replica == nil || order.Parent {
 		redirects = "off"
 	}
 	options := "lowerdir=" + ImageFiles + ",upperdir=" + ImageChanges + ",workdir=" + work + ",xino=on,index=off,metacopy=off,redirect_dir=" + redirects

@@ -52,6 +52,8 @@ type Order struct {
 	// Restores is the number of the function's first process, if the program
 	// leaves that behind.
 	Restores int
+	// Parent says that what it restores is no clone, but will be checkpointed again.
+	Parent bool
 	// Resume starts no program, but lets every stopped process go on.
 	Resume bool
 	// Terminate starts no program, but sends the server's first process SIGTERM.
@@ -157,7 +159,11 @@ func run(replies *json.Encoder) error {
 	}
 	if first.Restores != 0 {
 		// A clone that has no groups, or whose filter ignores setgroups, would have the node's.
-		if err := errors.Join(syscall.Setgroups(nil), followLinks(false), pager.Intercept(AnchorFD)); err != nil {
+		err := errors.Join(syscall.Setgroups(nil), followLinks(false))
+		if err == nil && !first.Parent {
+			err = pager.Intercept(AnchorFD)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -315,7 +321,7 @@ func furnish(order Order) (volumes []*volume, err error) {
 	}
 	if hasImage() {
 		volumes, err = mountImage(order)
-	} else if order.Restores != 0 || order.Replica != nil {
+	} else if order.Restores != 0 && !order.Parent || order.Replica != nil {
 		err = ownApp()
 	}
 	if err != nil {

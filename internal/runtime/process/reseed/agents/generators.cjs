@@ -13,7 +13,8 @@ const left = new Int32Array(page, 0, 1);
 const stock = new Uint32Array(page, 8);
 const { randomFillSync } = crypto;
 
-const isParent = new Int32Array(page, 4, 1).fill(1);
+// The node knows this value, and puts it back in a parent that it restores for a refresh. See criu/origin.go.
+const isParent = new Int32Array(page, 4, 1).fill(0x666b7470);
 
 const makers = require('./makers.cjs');
 makers.install(isParent);

@@ -36,7 +36,7 @@ public final class Agent implements ClassFileTransformer {
             for (String name : CLASSES) {
                 agent.load(jvm, name);
             }
-            if (Generators.PARENT != 0) {
+            if (Generators.inParent()) {
                 jvm.addTransformer(new Sessions(jvm));
             }
             showActive();

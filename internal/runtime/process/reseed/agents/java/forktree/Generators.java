@@ -36,8 +36,14 @@ public final class Generators {
         }
     };
 
-    /** The parent's generation, or 0 in a JVM that a clone has started. */
-    static final long PARENT = new File("/etc/forktree-warmup").exists() ? generation() : 0;
+    private static final File WARMUP = new File("/etc/forktree-warmup");
+
+    /** The last generation that began in the parent, which has another after each refresh. */
+    private static volatile long parents;
+
+    static {
+        generation();
+    }
 
     private static native ByteBuffer wipedPage();
 
@@ -48,7 +54,7 @@ public final class Generators {
     }
 
     public static void session(Object session, long marked) {
-        boolean inParent = generation() == PARENT;
+        boolean inParent = inParent();
         if (inParent == (marked == 0)) {
             Sessions.renew(session, FIELDS.get(session.getClass()), inParent);
         }
@@ -56,12 +62,16 @@ public final class Generators {
 
     /** Returns the field of a generator that has just been given a seed. */
     public static long seeded(long before) {
-        return generation() == PARENT ? PARENT : 0;
+        return inParent() ? parents : 0;
     }
 
     /** SHA1PRNG adds each seed to those before it. */
     public static long supplemented(long before) {
         return before != 0 ? before : seeded(before);
+    }
+
+    static boolean inParent() {
+        return generation() == parents;
     }
 
     private static boolean isDue(long renewed) {
@@ -76,7 +86,9 @@ public final class Generators {
 
     private static synchronized long beginGeneration() {
         if (PAGE.getLong(0) == 0) {
-            PAGE.putLong(0, ByteBuffer.wrap(entropy()).getLong() >>> 1 | 2);
+            long generation = ByteBuffer.wrap(entropy()).getLong() >>> 1 | 2;
+            parents = WARMUP.exists() ? generation : parents;
+            PAGE.putLong(0, generation);
         }
         return PAGE.getLong(0);
     }

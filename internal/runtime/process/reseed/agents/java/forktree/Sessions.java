@@ -25,7 +25,7 @@ final class Sessions implements ClassFileTransformer {
 
     @Override
     public byte[] transform(ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] original) {
-        if (Generators.generation() != Generators.PARENT) {
+        if (!Generators.inParent()) {
             jvm.removeTransformer(this);
             return null;
         }

@@ -8,14 +8,15 @@ import java.util.Set;
 
 /**
  * Runs org.crac's callbacks. That library finds this package through the property org.crac.Core.Compat. The node connects
- * once before the checkpoint and once in each clone, and is answered with "+", or with "-" and what was thrown.
+ * once before each checkpoint and once after each restore, and is answered with "+", or with "-" and what was thrown.
  */
 public final class Core {
     private static final Context CONTEXT = new Context();
     private static final int MOST_CHARACTERS = 1000;
 
     private static boolean listening;
-    private static volatile boolean over = !new File("/etc/forktree-warmup").exists();
+    private static final File WARMUP = new File("/etc/forktree-warmup");
+    private static volatile boolean over = !WARMUP.exists();
 
     private static native int listen();
 
@@ -39,13 +40,17 @@ public final class Core {
                 throw new IllegalStateException("forktree cannot open the socket for org.crac's callbacks");
             }
             listening = true;
-            start(true, () -> {
-                int connection = accept(listener);
-                // The callbacks may end every other thread that keeps the JVM running.
-                start(false, () -> runCallbacks(listener, connection));
-            });
+            awaitNode(listener);
         }
         return !over;
+    }
+
+    private static void awaitNode(int listener) {
+        start(true, () -> {
+            int connection = accept(listener);
+            // The callbacks may end every other thread that keeps the JVM running.
+            start(false, () -> runCallbacks(listener, connection));
+        });
     }
 
     private static void start(boolean daemon, Runnable task) {
@@ -63,12 +68,16 @@ public final class Core {
                 resources.get(i).beforeCheckpoint(CONTEXT);
             }
         }));
-        int inClone = accept(listener);
-        answer(inClone, outcome(() -> {
+        int restored = accept(listener);
+        over = !WARMUP.exists(); // a refresh restores the parent, and takes another checkpoint
+        answer(restored, outcome(() -> {
             for (Resource resource : resources) {
                 resource.afterRestore(CONTEXT);
             }
         }));
+        if (!over) {
+            awaitNode(listener);
+        }
     }
 
     private interface Callbacks {
