@@ -19,12 +19,13 @@ func snapshotCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "snapshot FUNCTION",
 		Short: "Refresh a function's data, and publish the result",
-		Long: `Run the function's refresh hook (sdk.OnRefresh) in a fresh copy of its warm
+		Long: `Run the function's refresh hook in a fresh copy of its warm
 instance, and publish the result as a new revision. A node that holds the old
 image is sent only what changed. If the hook fails, nothing is published.
 
-Only a cloned Go function with no max_age has that hook run. Any other function takes
-no input, and is started afresh from the files that it was deployed with.`,
+A cloned server names that hook under refresh. A cloned Go function adds it with
+sdk.OnRefresh, and must have no max_age. Any other function is started afresh from
+the files that it was deployed with. Only one with no max_age takes input.`,
 		Example: `  forktree snapshot checkout --input prices.txt
   echo "42 9900" | forktree snapshot checkout --input - --traffic 10`,
 		Args: cobra.ExactArgs(1),

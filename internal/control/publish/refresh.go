@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
 
 	"github.com/forktree/forktree/internal/control/catalog"
@@ -14,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/reads"
 )
 
 // Refresh is Deploy for a snapshot that is made from the function's main revision: by its
@@ -24,7 +26,7 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, roll
 	}
 	view := p.config.Catalog.View()
 	fn, deployed := view.Functions[name]
-	noHook := whyNoHook(fn.Spec)
+	noInput := whyNoInput(fn.Spec)
 	switch {
 	case !deployed:
 		return catalog.Function{}, fmt.Errorf("function %s: %w", name, catalog.ErrNotFound)
@@ -32,34 +34,45 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, roll
 		return catalog.Function{}, fmt.Errorf("function %s %w", name, catalog.ErrOvertaken)
 	case fn.Canary != catalog.Canary{}:
 		return catalog.Function{}, fmt.Errorf("its traffic is split, and the other revision would keep the old data; first run `forktree traffic %s REVISION=100`", name)
-	case noHook != "" && len(input) > 0:
-		return catalog.Function{}, errors.New(noHook + "; without any input, it is started afresh")
+	case noInput != "" && len(input) > 0:
+		return catalog.Function{}, errors.New(noInput + "; without any input, it loads its data itself")
 	}
 	if err := view.CheckFormats(); err != nil {
 		return catalog.Function{}, err
 	}
 	main := fn.Revisions()[0]
 	rollout.Base, rollout.BaseNumber = main.Snapshot.ID(), main.Number
-	if noHook != "" {
-		return p.restart(ctx, main, rollout, progress)
-	}
-	return p.runHook(ctx, main, input, rollout, progress)
+	return p.remake(ctx, main, input, rollout, progress)
 }
 
-// whyNoHook is empty for a function whose refresh hook may run.
-func whyNoHook(fn manifest.Function) string {
+// whyNoInput is empty for a function whose refresh hook may be given some.
+func whyNoInput(fn manifest.Function) string {
 	switch {
-	case fn.Runtime == manifest.RuntimeProcess:
-		return "a server has no refresh hook to take input"
+	case fn.Runtime == manifest.RuntimeProcess && fn.Refresh == "":
+		return "the server has no refresh hook to take input, which `refresh:` in " + manifest.FileName + " would name"
 	case !fn.Cloned():
 		return "replicas start themselves, and would not have the input, so the refresh hook needs `clone:` in " + manifest.FileName
 	case fn.Clone.MaxAge != manifest.Never:
 		return "the next renewal would lose the input, so the refresh hook needs `max_age: never`"
+	case len(fn.SecretsInSnapshot()) > 0:
+		return "a secret's next value would start the server afresh and lose the input, so it must have no start_secrets or secret_env"
 	}
 	return ""
 }
 
-// renew replaces a revision's snapshot with one from a fresh start.
+// usesHook reports whether a revision's next snapshot is to come from its refresh hook. A server's may also stand for a
+// fresh start, unless that is needed for a secret, or the server has been paused for longer than its author allows.
+func (p *Publisher) usesHook(r catalog.Revision) bool {
+	fn := r.Spec
+	if fn.Runtime != manifest.RuntimeProcess {
+		return whyNoInput(fn) == ""
+	}
+	view, age := p.config.Catalog.View(), r.Age()
+	return fn.Refresh != "" && fn.Cloned() && len(view.RotatedSince(fn))+len(view.DeletedSince(fn)) == 0 && !fn.HoldsReplacedSecret() &&
+		(age.MaxAge == 0 || p.config.Now().Sub(age.Started) < age.MaxAge)
+}
+
+// renew replaces a revision's snapshot with a younger one.
 func (p *Publisher) renew(ctx context.Context, r catalog.Revision) (snapshot.ID, error) {
 	if _, err := p.now(ctx); err != nil {
 		return snapshot.ID{}, err
@@ -71,20 +84,34 @@ func (p *Publisher) renew(ctx context.Context, r catalog.Revision) (snapshot.ID,
 	if err := view.CheckFormats(); err != nil {
 		return snapshot.ID{}, err
 	}
-	published, err := p.restart(ctx, r, catalog.Rollout{Renews: old, Automatic: true}, nil)
+	published, err := p.remake(ctx, r, nil, catalog.Rollout{Renews: old, Automatic: true}, nil)
 	r, _ = published.Numbered(r.Number)
 	return r.Snapshot.ID(), err
 }
 
-// restart publishes a fresh start of what a revision was deployed from.
-func (p *Publisher) restart(ctx context.Context, r catalog.Revision, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
+// remake publishes what its refresh hook makes of a revision, or else a fresh start of what that was deployed from.
+func (p *Publisher) remake(ctx context.Context, r catalog.Revision, input []byte, rollout catalog.Rollout, progress runtime.Progress) (
+	catalog.Function, error) {
 	starting := ctx
 	if rollout.Automatic {
 		var stop func()
 		starting, stop = p.whileWanted(ctx, r)
 		defer stop()
 	}
-	c, err := p.startAgain(starting, &r, rollout, progress)
+	var c captured
+	var err error
+	afresh := !p.usesHook(r)
+	if !afresh {
+		c, err = p.runHook(starting, &r, input, rollout, progress)
+		afresh = err != nil && len(input) == 0 && starting.Err() == nil && (rollout.Automatic || errors.Is(err, runtime.ErrNeedsStart))
+		if afresh {
+			p.config.Log.Warn("a function is started afresh, and not refreshed", "function", r.Spec.Name, "err", err)
+			progress.Step(err.Error())
+		}
+	}
+	if afresh {
+		c, err = p.startAgain(starting, &r, rollout, progress)
+	}
 	if err == nil && rollout.Automatic && r.Spec.Runtime == manifest.RuntimeProcess { // a module takes nothing from its machine
 		err = p.checkReach(starting, r.Snapshot, c.snapshot)
 	}
@@ -118,24 +145,41 @@ func (p *Publisher) startAgain(ctx context.Context, r *catalog.Revision, rollout
 	return c, err
 }
 
-// runHook publishes what the refresh hook makes of a revision.
-func (p *Publisher) runHook(ctx context.Context, r catalog.Revision, input []byte, rollout catalog.Rollout, progress runtime.Progress) (catalog.Function, error) {
+// runHook is start for a revision's refresh hook. With a max_age, the snapshot's age then counts from here.
+func (p *Publisher) runHook(ctx context.Context, r *catalog.Revision, input []byte, rollout catalog.Rollout, progress runtime.Progress) (captured, error) {
 	refresher, able := p.config.Runtime.(runtime.Refresher)
 	if !able {
-		return catalog.Function{}, errors.New("this node's runtime cannot refresh a snapshot; deploy the function again")
+		return captured{}, errors.New("this node's runtime cannot refresh a snapshot; deploy the function again")
 	}
-	base, unpin, err := p.load(ctx, r, progress)
+	base, unpin, err := p.load(ctx, *r, progress)
 	if err != nil {
-		return catalog.Function{}, err
+		return captured{}, err
 	}
 	defer unpin()
+	began := p.config.Now().UTC()
 	c, err := p.capture(ctx, r.Spec, rollout, progress, func(step runtime.Progress) (snapshot.Contents, io.Closer, error) {
-		return refresher.Refresh(ctx, r.Spec, base, input, step)
+		ctx, record := reads.WithRecord(ctx)
+		contents, warm, err := refresher.Refresh(ctx, r.Spec, base, input, step)
+		if worse := record.WorseThan(withoutSizes(r.Spec)); err == nil && rollout.Automatic && worse != "" {
+			warm.Close()
+			err = errors.New("in its refresh " + worse)
+		}
+		return contents, warm, err
 	})
-	if err != nil {
-		return catalog.Function{}, err
+	if err == nil && r.Spec.Clone.MaxAge != manifest.Never {
+		r.Spec.Start.At, r.Spec.Start.Node = began, p.config.Name
 	}
-	return p.release(ctx, r.Spec, c, rollout, progress)
+	return c, err
+}
+
+// withoutSizes is for judging a hook's calls, which may well ask only for what has changed since the start's.
+func withoutSizes(fn manifest.Function) manifest.Function {
+	fn.Start.Reads = maps.Clone(fn.Start.Reads)
+	for host, read := range fn.Start.Reads {
+		read.Bytes, read.LongestBytes = 0, 0
+		fn.Start.Reads[host] = read
+	}
+	return fn
 }
 
 // load returns a revision's image, whole and pinned.

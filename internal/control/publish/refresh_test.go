@@ -2,7 +2,9 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -61,5 +63,68 @@ func TestReplacedCopyOutlastsABackupUnlessRenewalsWouldFillTheDisk(t *testing.T)
 		if got := (duty{maxAge: maxAge}).graceAfterwards(defaultTiming.grace); got != want {
 			t.Errorf("with a max_age of %v it stays for %v", maxAge, got)
 		}
+	}
+}
+
+// hookedServer is a runtime that notes how each snapshot was made.
+type hookedServer struct {
+	unclonable
+	failure error // of the hook
+	made    []string
+}
+
+func (s *hookedServer) Warm(ctx context.Context, fn manifest.Function, _ runtime.Artifact, _ runtime.Progress) (snapshot.Contents, io.Closer, error) {
+	s.made = append(s.made, "start")
+	return s.Package(ctx, fn, []byte("started"), nil)
+}
+
+func (s *hookedServer) Refresh(ctx context.Context, fn manifest.Function, _ *image.Image, _ []byte, _ runtime.Progress) (snapshot.Contents, io.Closer, error) {
+	if s.made = append(s.made, "hook"); s.failure != nil {
+		return snapshot.Contents{}, nil, s.failure
+	}
+	return s.Package(ctx, fn, []byte("refreshed"), nil)
+}
+
+func TestServersHookStandsForAFreshStartOnlyWhereNothingIsLost(t *testing.T) {
+	broken := errors.New("it answered 500")
+	for name, c := range map[string]struct {
+		maxAge, age time.Duration
+		input       string
+		renewal     bool
+		failure     error
+		want        string
+		fails       bool
+	}{
+		"input":                         {input: "prices", want: "hook"},
+		"input and a max_age":           {input: "prices", maxAge: time.Hour, fails: true},
+		"a failed hook":                 {failure: broken, want: "hook", fails: true},
+		"a grown server":                {failure: runtime.ErrNeedsStart, want: "hook start"},
+		"input for an unfit node":       {input: "prices", failure: runtime.ErrNeedsStart, want: "hook", fails: true},
+		"a renewal":                     {maxAge: time.Hour, age: 20 * time.Minute, renewal: true, want: "hook"},
+		"a renewal whose hook fails":    {maxAge: time.Hour, age: 20 * time.Minute, renewal: true, failure: broken, want: "hook start"},
+		"a snapshot older than allowed": {maxAge: time.Hour, age: 2 * time.Hour, want: "start"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes, server := newFleet(t, "a1", "b1"), &hookedServer{failure: c.failure}
+			m := nodes["a1"]
+			m.config.Runtime, nodes["b1"].config.Runtime = server, server
+			fn := manifest.NewCloned("shop")
+			fn.Runtime, fn.Command, fn.Port, fn.Ready, fn.Refresh = manifest.RuntimeProcess, []string{"server"}, 8080, "/", "/refresh"
+			began := time.Now()
+			fn.Clone.MaxAge, fn.Start.At = cmp.Or(c.maxAge, manifest.Never), began.Add(-c.age)
+			published, err := m.publish(t.Context(), fn, captured{snapshot: m.save(t)}, catalog.Rollout{}, nil)
+			must(t, err)
+			if c.renewal {
+				_, err = m.renew(t.Context(), published.Revisions()[0])
+			} else {
+				_, err = m.Refresh(t.Context(), "shop", []byte(c.input), catalog.Rollout{}, nil)
+			}
+			if got := strings.Join(server.made, " "); got != c.want || c.fails != (err != nil) {
+				t.Errorf("it ran %q, and ended with %v", got, err)
+			}
+			if at := m.config.Catalog.View().Functions["shop"].Spec.Start.At; !c.fails && at.Before(began.Add(-time.Minute)) {
+				t.Errorf("its age counts from %v", at)
+			}
+		})
 	}
 }
