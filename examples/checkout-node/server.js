@@ -28,6 +28,17 @@ app.get('/checksum', async ({ query }) => {
   return shop.checksum(Number(whole(query.from ?? 0, 'from')), Number(whole(query.count ?? settings.offers, 'count')));
 });
 
+// Only forktree can send this header. `forktree snapshot --input` brings the list.
+app.register(async (hooks) => {
+  hooks.removeAllContentTypeParsers();
+  hooks.addContentTypeParser('*', { parseAs: 'string' }, async (request, text) => text);
+  hooks.post('/refresh', async ({ headers, body = '' }, reply) => {
+    if (!headers['forktree-instance']) return reply.code(404).send();
+    shop.reprice(body);
+    return 'ok';
+  });
+});
+
 app.all('/*', async (request, reply) => {
   const done = performance.now() + serviceMillis(settings);
   const cart = request.body ?? request.query;

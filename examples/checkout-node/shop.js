@@ -100,6 +100,16 @@ export class Shop {
     return { totalCents, digest, versions, venue };
   }
 
+  // reprice takes lines of an offer's number and its new price in cents.
+  reprice(list) {
+    for (const line of list.split('\n').filter((text) => text.trim())) {
+      const [, i, cents] = /^\s*(\d+) (\d{1,9})\s*$/.exec(line) ?? [];
+      const offer = this.#find(i);
+      if (!offer) throw new Error(`"${line.slice(0, 40)}" is not an offer below ${this.settings.offers}, a space and a price in cents`);
+      offer.priceCents = Number(cents);
+    }
+  }
+
   checksum(from, count) {
     const hash = createHash('sha256');
     const end = Math.min(from + count, this.settings.offers);

@@ -45,6 +45,7 @@ public final class Checkout extends AbstractHandler {
             body = switch (path) {
                 case "/healthz" -> "{}\n";
                 case "/checksum" -> checksum(request);
+                case "/refresh" -> refresh(request);
                 default -> sell(request, response);
             };
             response.setContentType("application/json");
@@ -116,6 +117,15 @@ public final class Checkout extends AbstractHandler {
             return name -> members.has(name) ? members.get(name).toString() : null;
         }
         throw new IllegalArgumentException("the body must be a JSON object");
+    }
+
+    /** Only forktree can send the header. `forktree snapshot --input` brings the list. */
+    private String refresh(HttpServletRequest request) throws IOException {
+        if (request.getHeader("Forktree-Instance") == null) {
+            throw new IllegalArgumentException("this path is not for buyers");
+        }
+        request.getReader().lines().filter(line -> !line.isBlank()).forEach(shop::reprice);
+        return "{}\n";
     }
 
     private String checksum(HttpServletRequest request) {

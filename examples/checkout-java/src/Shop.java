@@ -99,6 +99,16 @@ final class Shop {
         return new Sale(totalCents, digest, versions, find(asked).venue.name);
     }
 
+    /** Takes a line of an offer's number and its new price in cents. No buyer is served meanwhile. */
+    void reprice(String line) {
+        String[] words = line.strip().split(" ");
+        Offer old = words.length == 2 ? find(Long.parseLong(words[0])) : null;
+        if (old == null) {
+            throw new IllegalArgumentException("\"%.40s\" is not an offer below %d, a space and a price in cents".formatted(line, settings.offers));
+        }
+        bySku.put(sku(Long.parseLong(words[0])), new Offer(old.venue, Integer.parseUnsignedInt(words[1]), old.version, old.seal, old.terms, old.sold));
+    }
+
     /** Reads the offers from the first up to the end. */
     long checksum(long first, long end) {
         var sum = new CRC32C();
