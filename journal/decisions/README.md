@@ -154,6 +154,7 @@ Read these first, in this order.
 - [commands](commands.md): a late command cannot undo a later one
 - [readiness](readiness.md): how many instances in how many seconds, and how far off that is
 - [refresh](refresh.md): changing prices without moving the heap
+- [server-refresh](server-refresh.md): new data for a server, by restoring its parent and not by a new start
 - [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
 - [memory-order](memory-order.md): a clone's memory, whatever order the kernel reports in
 - [fast-clones](fast-clones.md): a server's clones share memory, and are warm, with no tuning
