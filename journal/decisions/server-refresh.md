@@ -46,4 +46,14 @@ Two nodes on ten cores of a 32-core machine whose others were busy. The checkout
 Of Node.js's 7.4 s, the restore takes 1.2, the samples 0.7, the checkpoint 2.2, the trial clones 1.0 and the two stored copies 2.0.
 Java's first two compiled again, and so waited 4 s for the JVM to [tidy up](start-cost.md#a-second-look).
 
+The container images of `test/images`, each deployed with and without a hook that changes nothing, and `forktree snapshot` of the two in turn:
+
+| | A fresh start, s | Its patch, MB | A refresh, s | Its patch, MB |
+|---|---|---|---|---|
+| Next.js | 5.3, 4.8, 4.2 | 12.4, 12.5, 12.5 | 3.5, 3.9, 3.1 | 7.9, 7.4, 7.0 |
+| Tomcat | 9.3, 10.4, 10.1 | 20.5, 24.3, 19.8 | 6.6, 5.9, 6.7 | 6.4, 6.1, 4.4 |
+
+**The 107 s were already gone** for this Next.js, which loads no data: [short warm-ups](short-warm-ups.md) removed them. A refresh saves what start-up takes, so it gains most where that
+loads much. Next.js grew by 2 MB on the wire with each refresh, and so would be started afresh after some twenty.
+
 The lab's `publish` still deploys with new settings, in Go too, since a scenario's new data is whole records and not prices.
