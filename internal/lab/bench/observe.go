@@ -23,6 +23,11 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 			intake.Count(status)
 		}
 	}
+	var arrivals []Arrivals
+	for _, events := range r.watcher.eventsByNode() {
+		arrivals = append(arrivals, ArrivalsOf(events))
+	}
+	o.Notes = append(o.Notes, DescribeSpread(r.deployer.Published(), arrivals)...)
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range r.Scenario.Functions {
 		o.Functions[f.Name] = r.observeFunction(f.Name, s, verdict.Instances[f.Name])

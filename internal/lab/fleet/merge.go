@@ -76,6 +76,7 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault, fl
 	}
 	m.checkCoverage()
 	m.describeMachines()
+	m.describeSpread()
 	m.events(faults)
 	m.seen.Network = m.network()
 	if slow := len(m.seen.Network.SlowNodes); slow != s.Fleet.Slow.Count {
@@ -233,6 +234,16 @@ func (m *merger) describeMachines() {
 		m.note("the busiest %s, %s, had its machine %.0f%% busy in the scored window; the node took %.1f CPU seconds, and etcd %.1f",
 			role, one.Node, one.CPUPct, one.CPUSeconds["nodes"], one.CPUSeconds["etcd"])
 	}
+}
+
+func (m *merger) describeSpread() {
+	var nodes []bench.Arrivals
+	for _, one := range m.summaries {
+		if one.Node != "" {
+			nodes = append(nodes, one.Arrivals)
+		}
+	}
+	m.seen.Notes = append(m.seen.Notes, bench.DescribeSpread(m.conductor.Published, nodes)...)
 }
 
 func (m *merger) events(faults []OperatorFault) {

@@ -55,6 +55,7 @@ type Summary struct {
 	Published []bench.Published  `json:"published,omitempty"`
 	Ledger    *backoffice.Ledger `json:"ledger,omitempty"`
 	Intake    bench.Intake       `json:"intake,omitzero"`
+	Arrivals  bench.Arrivals     `json:"arrivals,omitempty"`
 	Hits      []Hit              `json:"hits,omitempty"`
 	FencedAtS []float64          `json:"fenced_at_s,omitempty"`
 	Notes     []string           `json:"notes,omitempty"`
@@ -154,6 +155,7 @@ func (m *machine) summarize(finish func() check.History) {
 		}
 	}
 	m.checker.Events(s.Node, events)
+	s.Arrivals = bench.ArrivalsOf(events)
 	for function, n := range m.executions() {
 		m.checker.Executions(function, n)
 	}
