@@ -81,6 +81,7 @@ func (l *loop) syncCatalog() {
 	view := l.catalog.View()
 	l.syncMembers(view)
 	l.agent.SetFleet(l.fleet)
+	l.syncNotices(view)
 	listChanged := l.noteDeleted(view)
 	var changed []*function
 	for name, record := range view.Functions {

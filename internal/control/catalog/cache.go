@@ -38,6 +38,7 @@ type cache struct {
 	scaleOuts     table[ScaleOut]
 	secrets       table[Secret]
 	tokens        table[access.Token]
+	notices       table[Notice]
 	firstHand     []mark // the last command that etcd showed, if a peer's copy has been loaded since
 	last          View   // its unchanged parts are reused
 }
@@ -71,6 +72,7 @@ func newCache(node, holder string, log *slog.Logger, evict func(error)) *cache {
 		histories: histories{},
 		secrets:   table[Secret]{rows: map[string]Secret{}},
 		tokens:    table[access.Token]{rows: map[string]access.Token{}},
+		notices:   table[Notice]{rows: map[string]Notice{}},
 		scaleOuts: table[ScaleOut]{rows: map[string]ScaleOut{}, dirty: true},
 	}
 }
@@ -156,6 +158,8 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 		err = c.secrets.set(name, record, decodeJSON[Secret])
 	} else if name, ok := strings.CutPrefix(key, tokensPrefix); ok {
 		err = c.tokens.set(name, record, decodeJSON[access.Token])
+	} else if name, ok := strings.CutPrefix(key, noticesPrefix); ok {
+		err = c.notices.set(name, record, decodeJSON[Notice])
 	} else if key == epochsKey {
 		c.last.Epoch = c.epochs().current()
 	}
@@ -231,6 +235,9 @@ func (c *cache) build() *View {
 	}
 	if c.tokens.dirty {
 		view.Tokens, c.tokens.dirty = maps.Clone(c.tokens.rows), false
+	}
+	if c.notices.dirty {
+		view.Notices, c.notices.dirty = maps.Clone(c.notices.rows), false
 	}
 	c.members.dirty, c.functions.dirty, c.scaleOuts.dirty, c.secrets.dirty = false, false, false, false
 	if c.rights.dirty {

@@ -21,6 +21,7 @@ import (
 //	fleet/scaleouts/<id>           ScaleOut
 //	fleet/secrets/<name>           Secret
 //	fleet/tokens/<name>            access.Token
+//	fleet/notices/<function>       Notice
 //	fleet/holds/<function>         the last order that OrderHold gave out
 //	fleet/command                  rewritten by every Command
 //	fleet/epochs                   the catalog's lineage
@@ -51,6 +52,7 @@ const (
 	scaleOutsPrefix = fleetPrefix + "scaleouts/"
 	secretsPrefix   = fleetPrefix + "secrets/"
 	tokensPrefix    = fleetPrefix + "tokens/"
+	noticesPrefix   = fleetPrefix + "notices/"
 	receiptsRoot    = root + "receipts/"
 	ledgerPrefix    = root + "rights/"
 	lastCommandKey  = voter.LastCommandKey

@@ -20,6 +20,7 @@ type View struct {
 	Deleted   map[string]Tombstone    // by name
 	Secrets   map[string]Secret       // by name
 	Tokens    map[string]access.Token // by name
+	Notices   map[string]Notice       // by function
 	Parcels   []Parcel                // this node's own, sorted by function and ID
 
 	owners map[snapshot.ID][]string

@@ -99,6 +99,15 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 		return captured{}, err
 	}
 	defer leave()
+	var basis *depot.Basis
+	if former := formerOf(p.config.Catalog.View().Functions[fn.Name], rollout); former.Manifest.MemoryBytes > 0 {
+		noticed, stop := context.WithCancel(ctx)
+		defer stop()
+		go p.giveNotice(noticed, fn.Name, former.Manifest.ID())
+		var release func()
+		basis, release = p.config.Depot.Prepare(former, fn.MemoryLimitBytes)
+		defer release()
+	}
 	contents, warm, err := run(progress)
 	if err != nil {
 		return captured{}, err
@@ -108,6 +117,7 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 	step := "storing the snapshot on " + p.config.Name
 	progress.Step(step)
 	former := formerOf(p.config.Catalog.View().Functions[fn.Name], rollout)
+	former.Basis = basis
 	var saved depot.Saved
 	err = p.unlessDiskHangs(ctx, func(ctx context.Context) (err error) {
 		defer warm.Close()

@@ -240,7 +240,6 @@ func (p *Publisher) quickestToPatch(ctx context.Context, function string, base c
 		return nil
 	}
 	nodes := candidates(p.config.Catalog.View().Members, p.config.Name, inService, base.Stored...)
-	nodes = nodes[:min(len(nodes), 2*candidatesAtOnce)]
 	for i, progress := range p.askProgress(ctx, p.timing.tick/4, nodes, function, base.Snapshot.ID()) {
 		if progress.Arrived == 1 {
 			return nodes[i : i+1]

@@ -113,7 +113,8 @@ type Depot struct {
 	stranded map[snapshot.ID]bool            // the last fetch found no holder
 	writing  map[snapshot.ID]chan struct{}   // see lockCopy
 	patches  map[snapshot.ID]*heldPatch
-	scratch  int64 // bytes of scratch images
+	heirs    map[snapshot.ID]*heir // by the snapshot that is to be succeeded
+	scratch  int64                 // bytes of scratch images
 	reserved int64
 	overrun  int64
 	expected image.Size
@@ -142,6 +143,7 @@ func Open(config Config) (*Depot, error) {
 		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
 		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
 		damaged: map[snapshot.ID]snapshot.Bitmap{}, stranded: map[snapshot.ID]bool{}, patches: map[snapshot.ID]*heldPatch{},
+		heirs: map[snapshot.ID]*heir{},
 	}
 	d.client = &link.Client{
 		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,

@@ -162,14 +162,16 @@ func (d *Depot) Expect(size image.Size) {
 }
 
 // fitExtrasLocked gives what the images and instances leave free to things
-// that only save time. The compressed payloads of images in use come first, then the
+// that only save time. Heirs come first, then the compressed payloads of images in use, the
 // blank, the other payloads, and a cushion no larger than the largest image of a server.
 func (d *Depot) fitExtrasLocked() {
 	free, _ := d.memoryLocked()
 	room := d.config.StandbyLimit
 	var counted []*entry
 	var cushion int64
-	for _, e := range d.byWantLocked() {
+	byWant := d.byWantLocked()
+	d.fitHeirsLocked(byWant, &free)
+	for _, e := range byWant {
 		if e.isServers() {
 			cushion = max(cushion, e.image.Manifest().MemoryBytes)
 		}

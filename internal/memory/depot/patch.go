@@ -158,7 +158,7 @@ func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.
 		}
 	}
 	if len(patches) > 0 {
-		w.Uncache()
+		w.SetUncached(true)
 		d.patchSink(ctx, m, source.Feed{}, w, patches...)
 	}
 }

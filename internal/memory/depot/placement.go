@@ -85,7 +85,10 @@ func (d *Depot) placeStandbyLocked(o order) (p placement, err error) {
 func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []eviction, _ error) {
 	m := o.manifest
 	reason := "to make room for snapshot " + m.ID().Short()
-	blank := d.reserve.Take(m.MemoryBytes, p.maxSurplus)
+	blank := d.inheritLocked(o, p.maxSurplus)
+	if blank == nil {
+		blank = d.reserve.Take(m.MemoryBytes, p.maxSurplus)
+	}
 	suits := func(e *entry) bool { return e.image.Suits(m.MemoryBytes, p.maxSurplus) }
 	if at := slices.IndexFunc(p.victims, suits); blank == nil && at >= 0 {
 		victim := p.victims[at]
@@ -116,6 +119,9 @@ func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []
 		return img, evicted, err
 	}
 	img, err := image.NewDense(m, blank)
+	if err == nil && o.successor {
+		img.MakeHugePages() // where its heir was unfinished, or smaller
+	}
 	return img, evicted, err
 }
 

@@ -4,11 +4,11 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/sys/cores"
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // basePatience is how long a deploy waits for the snapshot that it replaces, before it does without patches.
@@ -18,7 +18,8 @@ const basePatience = 10 * time.Second
 type Former struct {
 	Manifest snapshot.Manifest
 	Stored   []string
-	Kept     bool // a rollback may return to it
+	Kept     bool   // a rollback may return to it
+	Basis    *Basis // from Prepare, or nil
 }
 
 // Saved lists the stored copies that SaveAfter has made. A patch that it has not made is nil.
@@ -43,21 +44,30 @@ func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress f
 func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.Contents, progress func(done, total int64)) (Saved, error) {
 	defer cores.Hold()()
 	ctx = d.onIdleCores(ctx)
-	s := &saving{Depot: d, seal: sync.OnceValues(func() (*snapshot.Sealed, error) { return snapshot.Seal(ctx, contents) })}
-	s.claimed, s.failed, s.patched = make(chan struct{}), make(chan struct{}), make(chan struct{})
+	s := &saving{Depot: d, claimed: make(chan struct{}), failed: make(chan struct{})}
+	seal, release := snapshot.Seal, func() {}
+	if former.Manifest.Runtime == contents.Runtime && former.Manifest.Chunks() > 0 {
+		s.basis, release = d.basisFor(former)
+		seal = s.basis.spool.Seal
+		s.patched.Store(true)
+	}
+	s.seal = sync.OnceValues(func() (*snapshot.Sealed, error) { return seal(ctx, contents) })
+	written := make(chan struct{})
+	defer close(written)
 	// Each gives its patch, or is closed without one.
 	forward, back := make(chan *snapshot.Manifest, 1), make(chan *snapshot.Manifest, 1)
 	go func() {
+		defer func() { <-written; release() }() // the spool goes with the basis
 		defer cores.Hold()()
 		defer close(back)
 		defer close(forward)
-		if former.Manifest.Runtime == contents.Runtime && former.Manifest.Chunks() > 0 {
+		if s.basis != nil {
 			s.warn(ctx, s.saveDiffs(ctx, former, forward, back))
 		}
 	}()
 	sealed, err := s.seal()
 	if err == nil {
-		err = d.writeSealed(ctx, sealed, s.patched, sync.OnceFunc(func() { close(s.claimed) }), progress)
+		err = d.writeSealed(ctx, sealed, &s.patched, sync.OnceFunc(func() { close(s.claimed) }), progress)
 	}
 	if err != nil {
 		close(s.failed)
@@ -83,10 +93,11 @@ func (d *Depot) onIdleCores(ctx context.Context) context.Context {
 // A saving is one call of SaveAfter.
 type saving struct {
 	*Depot
-	seal func() (*snapshot.Sealed, error)
+	basis *Basis // nil if no patch is to be tried
+	seal  func() (*snapshot.Sealed, error)
 	// One is closed once the snapshot has its space on the disk, or cannot be stored. No patch is written before.
 	claimed, failed chan struct{}
-	patched         chan struct{} // closed once it is clear that the snapshot will travel as a patch
+	patched         atomic.Bool // the snapshot will travel as a patch, as far as is known
 }
 
 func (s *saving) warn(ctx context.Context, err error) {
@@ -112,15 +123,9 @@ func (s *saving) savePatch(ctx context.Context, patch snapshot.Contents) *snapsh
 
 // saveDiffs stores patches if the two snapshots have enough in common. The one back needs none of the new contents.
 func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back chan<- *snapshot.Manifest) error {
-	patient, cancel := context.WithTimeout(ctx, basePatience)
-	defer cancel()
-	unpacked, release, err := s.borrow(patient, former.Manifest, former.Stored)
+	base, err := s.basis.await(ctx)
 	if err != nil {
-		return err
-	}
-	defer release()
-	base, err := snapshot.NewBase(ctx, unpacked)
-	if err != nil {
+		s.patched.Store(false)
 		return err
 	}
 	sealed, err := s.seal()
@@ -129,9 +134,9 @@ func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back cha
 	}
 	diff, err := base.Diff(ctx, sealed)
 	if diff == nil {
+		s.patched.Store(false)
 		return err
 	}
-	close(s.patched)
 	forward <- s.savePatch(ctx, diff.Forward())
 	if !former.Kept {
 		return nil
@@ -144,7 +149,7 @@ func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back cha
 }
 
 // writeSealed calls claimed once the copy needs no more space.
-func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, patched <-chan struct{}, claimed func(),
+func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, patched *atomic.Bool, claimed func(),
 	progress func(done, total int64)) error {
 	defer sealed.DropPayloads()
 	m := sealed.Manifest()
@@ -153,9 +158,7 @@ func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, patche
 	err := d.write(ctx, m, nil, func(ctx context.Context, w *snapshot.Writer) error {
 		claimed()
 		return sealed.WriteTo(ctx, w, func(bytes int) {
-			if poll.Closed(patched) {
-				w.Uncache()
-			}
+			w.SetUncached(patched.Load())
 			mu.Lock()
 			defer mu.Unlock()
 			was := done

@@ -187,6 +187,8 @@ func (d *Depot) Stats() Stats {
 	held, missing := d.cushion.Bytes()
 	s.ReserveBytes, s.ReserveMissingBytes = s.ReserveBytes+held, s.ReserveMissingBytes+missing
 	s.StandbyBytes = s.ReserveBytes
+	held, missing = d.heirBytesLocked()
+	s.ReserveBytes, s.ReserveMissingBytes = s.ReserveBytes+held, s.ReserveMissingBytes+missing
 	within, _ := d.fitStandbyLocked(d.byWantLocked(), d.config.StandbyLimit)
 	for _, e := range within {
 		s.StandbyBytes += e.footprint() + e.payloadBytes()

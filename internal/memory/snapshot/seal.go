@@ -29,7 +29,7 @@ type Sealed struct {
 	manifest Manifest
 	heads    []head
 	tree     tree
-	payloads *spool
+	payloads *Spool
 }
 
 // A workspace holds the buffers for making one chunk's payload.
@@ -41,7 +41,10 @@ type workspace struct {
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // Seal hashes the contents on all cores and makes their manifest.
-func Seal(ctx context.Context, c Contents) (*Sealed, error) {
+func Seal(ctx context.Context, c Contents) (*Sealed, error) { return NewSpool().Seal(ctx, c) }
+
+// Seal is the package's, and uses the spool up.
+func (spool *Spool) Seal(ctx context.Context, c Contents) (*Sealed, error) {
 	m := Manifest{Runtime: c.Runtime, CodeBytes: sizeOf(c.Code), MemoryBytes: sizeOf(c.Memory)}
 	if len(c.State) > 0 {
 		m.State = bytes.Clone(c.State)
@@ -57,7 +60,8 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 			m.Hot.Set(m.CodeChunks() + int(offset/ChunkSize))
 		}
 	}
-	s := &Sealed{contents: c, manifest: m, heads: make([]head, m.Chunks()), payloads: newSpool(m.Chunks())}
+	s := &Sealed{contents: c, manifest: m, heads: make([]head, m.Chunks()), payloads: spool}
+	spool.begin(m.Chunks())
 	leaves := make([]digest, m.Chunks())
 	var wire, packed atomic.Int64
 	err := inParallel(ctx, m.Chunks(), func(i int) error {
@@ -90,7 +94,7 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 func (s *Sealed) Manifest() Manifest { return s.manifest }
 
 // DropPayloads frees the compressed chunks, which take the manifest's PackedBytes, without waiting for the collector.
-func (s *Sealed) DropPayloads() { s.payloads.file.Close() }
+func (s *Sealed) DropPayloads() { s.payloads.Close() }
 
 func (s *Sealed) sealedSize(i int) int { return s.manifest.SealSize() + s.payloads.spans[i].size }
 
