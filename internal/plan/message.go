@@ -182,6 +182,7 @@ type Order struct {
 
 	Worth       float32 `cbor:",omitempty"` // of this node's copy: see package standby
 	Standby     *Fetch  `cbor:",omitempty"` // a slow copy into standby memory
+	Brisk       bool    `cbor:",omitempty"` // no buyer would notice that copy, so it need not be slow
 	Cache       *Cache  `cbor:",omitempty"`
 	StopStandby bool    `cbor:",omitempty"` // demand needs the links
 }

@@ -23,6 +23,7 @@ const (
 	startID = "fleet-run-starts"
 
 	restPatience, stagingPatience = 40 * time.Second, 2 * time.Minute
+	spreadPatience                = 20 * time.Second
 	pinAttempts                   = 3
 )
 
@@ -55,6 +56,8 @@ func (m *machine) conductSetUp(ctx context.Context) (err error) {
 	}
 	if m.Policy.Staged {
 		m.awaitRest(ctx, 0, stagingPatience)
+	} else if m.Standby == policy.StandbyOn && len(m.Scenario.Functions) == 1 {
+		m.awaitSpread(ctx)
 	}
 	var pin *apiv1.ScaleRequest
 	for i, nodes := range m.Policy.Start(m.Scenario, publishers) {

@@ -56,3 +56,17 @@ func (m *machine) unrest(seen lastSeen, status *apiv1.StatusResponse) (what stri
 	}
 	return what
 }
+
+// awaitSpread lets standby copy the only function's image to the idle fleet. The first instances would break that
+// off, and the report could not say how long it takes. It ends when all nodes hold the image, or no more come to.
+func (m *machine) awaitSpread(ctx context.Context) {
+	holders, changed := map[string]bool{}, time.Now()
+	for len(holders) < len(m.Layout.Nodes) && time.Since(changed) < spreadPatience && poll.Sleep(ctx, time.Second) {
+		status, _ := m.near.Status(ctx, &apiv1.StatusRequest{})
+		for _, n := range status.GetNodes() {
+			if len(wholeImages(n)) > 0 && !holders[n.Name] {
+				holders[n.Name], changed = true, time.Now()
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
@@ -88,6 +89,9 @@ func (p depotPort) SetUnhurried(id string, unhurried bool) {
 		img.threads.perSecond = p.Costs.FetchThreads
 		if unhurried {
 			img.threads.perSecond = min(1, p.Costs.FetchThreads)
+		}
+		if img.pace.perSecond = math.MaxFloat32; unhurried && img.purpose == rules.Standby && !img.fromDisk {
+			img.pace.perSecond = standbyPace * img.snapshot.wireBytes / img.snapshot.memoryBytes
 		}
 	}
 }

@@ -119,8 +119,8 @@ func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []
 		return img, evicted, err
 	}
 	img, err := image.NewDense(m, blank)
-	if err == nil && o.successor {
-		img.MakeHugePages() // where its heir was unfinished, or smaller
+	if err == nil && (o.successor || o.standby) {
+		img.MakeHugePages()
 	}
 	return img, evicted, err
 }

@@ -69,6 +69,9 @@ func (f *Function) obeyStandby(order *plan.Order) {
 		}
 		n.sync()
 	}
+	if f.main.filling() {
+		n.Depot.SetUnhurried(f.main.Snapshot, !order.Brisk)
+	}
 }
 
 // stopStandby leaves the node's link and cores to a copy for demand. One of the same

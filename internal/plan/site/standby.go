@@ -14,7 +14,7 @@ import (
 )
 
 // A standby copy goes into a node's idle memory or its disk cache. It is apart from all other planning: its node reports
-// no copy until it is whole. It is slow, so only other standby copies ever wait behind it.
+// no copy until it is whole. It may be slow, so only other standby copies ever wait behind it.
 
 // A tier is where a node keeps images.
 type tier int
@@ -38,6 +38,7 @@ type standbyState struct {
 	peak        standby.Peak
 	copies      map[destination]*standbyCopy // those that it has ordered, until they end
 	wantsImport bool
+	hasImport   bool // the lead had named a source at the last step
 }
 
 type destination struct {
@@ -59,19 +60,25 @@ func (p *step) planStandby(all []*survey, orders [][]plan.Order) {
 	surveys := slices.DeleteFunc(slices.Clone(all), func(s *survey) bool { return plan.FunctionOf(s.fn.Name) != s.fn.Name })
 	for _, s := range surveys {
 		s.followStandbyCopies(stop)
+		if s.standby.wantsImport && len(s.plan.StandbyImport) > 0 && !s.standby.hasImport {
+			p.standbyAt = p.Now
+		}
+		s.standby.hasImport = len(s.plan.StandbyImport) > 0
 	}
 	p.weighFunctions()
 	sites := p.standbySites(surveys)
 	worths := sites[memory].Worths()
-	if p.Now >= p.standbyAt && !stop {
+	if p.Now >= max(p.calmAt, p.standbyAt) && !stop {
 		p.searchStandby(surveys)
 	}
+	brisk := !slices.Contains(p.noticeCopies(surveys), true)
 	for f, s := range surveys {
 		for _, n := range s.members {
 			functions := orders[n.index]
 			order := &functions[slices.IndexFunc(functions, func(o plan.Order) bool { return o.Function == s.fn.Name })]
 			order.Worth = float32(worths[n.index][f])
 			order.StopStandby = stop && (n.Standby == standby.Filling || n.Disk == standby.Filling)
+			order.Brisk = brisk && s.fills(n, memory)
 			if c := s.standby.copies[destination{n.Name, memory}]; c != nil && !c.confirmed {
 				order.Standby = &c.Fetch
 			}
@@ -87,8 +94,11 @@ func (p *step) noteUnrest(all []*survey) bool {
 	moving := false
 	for _, s := range all {
 		moving = moving || s.plan.Expecting || slices.ContainsFunc(s.members, (*surveyed).receiving)
-		if moving || s.entry.Surging() || s.standby.snapshot != s.fn.Snapshot {
-			s.standby.snapshot, p.standbyAt = s.fn.Snapshot, p.Now+tuning.StandbyCalm
+		if moving || s.entry.Surging() {
+			p.calmAt = p.Now + tuning.StandbyCalm
+		}
+		if s.standby.snapshot != s.fn.Snapshot {
+			s.standby.snapshot, p.calmAt = s.fn.Snapshot, max(p.calmAt, p.Now+tuning.ReleaseCalm)
 		}
 		if s.entry.Surging() {
 			p.surgedAt = p.Now
@@ -117,6 +127,9 @@ func (s *survey) followStandbyCopies(stop bool) {
 			return true
 		}
 		if n.holding(to.tier) == standby.Filling {
+			if !c.confirmed && to.tier == memory {
+				s.standbyAt = s.Now // its node can now be a parent
+			}
 			c.confirmed = true
 			return false
 		}

@@ -95,9 +95,9 @@ const (
 	// Few is the length of the lists of nodes that a site offers the lead.
 	Few = 4
 
-	// StandbyCalm is how long no image must have moved for demand, and no snapshot
-	// been published, before a standby copy starts.
-	StandbyCalm = 3 * time.Second
+	// StandbyCalm is how long no image must have moved for demand before a standby copy starts.
+	// ReleaseCalm is the same after a publish, whose copies for the nodes that hold the last snapshot go first.
+	StandbyCalm, ReleaseCalm = 3 * time.Second, time.Second
 	// SpikeShare is the share of a site's room that demand must want, within Horizon of a surge, for standby copies to stop.
 	SpikeShare = 0.25
 	// CacheCalm is how long after a surge no cached copy makes way for another, unless that is the site's first. The
