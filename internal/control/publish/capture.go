@@ -18,7 +18,8 @@ import (
 type captured struct {
 	snapshot snapshot.Manifest
 	patch    *catalog.Patch // nil if there is nothing to say
-	finish   func()         // completes the patch; it may be nil
+	second   *earlyCopy
+	finish   func() // completes the patch; it may be nil
 }
 
 // start makes a snapshot from a fresh start, and records that start in fn. One that nobody
@@ -118,39 +119,57 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, rollout c
 	progress.Step(step)
 	former := formerOf(p.config.Catalog.View().Functions[fn.Name], rollout)
 	former.Basis = basis
+	second := p.beginEarlyCopy(ctx, fn.Name, former.Manifest.ID())
 	var saved depot.Saved
 	err = p.unlessDiskHangs(ctx, func(ctx context.Context) (err error) {
 		defer warm.Close()
-		saved, err = p.config.Depot.SaveAfter(ctx, former, contents, func(done, total int64) {
-			if ctx.Err() == nil {
-				progress.Count(step, done, total)
-			}
+		saved, err = p.config.Depot.SaveAfter(ctx, former, contents, depot.Watch{
+			Wrote: func(done, total int64) {
+				if ctx.Err() == nil {
+					progress.Count(step, done, total)
+				}
+			},
+			Offered: func(s depot.Saved) {
+				second.offered <- captured{snapshot: s.Snapshot, patch: p.adoptPatches(s, former)}
+			},
 		})
 		return err
 	})
 	if err != nil {
+		second.abandon()
 		return captured{}, fmt.Errorf("%s: %w", step, err)
 	}
-	adopt := func(m *snapshot.Manifest) []byte {
-		if m == nil {
-			return nil
+	p.adopt(&saved.Snapshot)
+	c := captured{snapshot: saved.Snapshot, patch: p.adoptPatches(saved, former), second: second}
+	if c.patch != nil {
+		c.finish = func() {
+			// A release does without the patch back if the disk hangs over it.
+			if p.unlessDiskHangs(ctx, func(context.Context) error { saved.Back(); return nil }) == nil {
+				c.patch.Back = p.adopt(saved.Back())
+			}
 		}
-		p.shelf.adopt(m.ID())
-		return m.Marshal()
 	}
-	adopt(&saved.Snapshot)
-	patch := &catalog.Patch{Manifest: adopt(saved.Forward), List: adopt(saved.List)}
+	return c, nil
+}
+
+// adopt trusts a copy that the depot has just written, and returns its manifest as the catalog keeps it. It takes nil too.
+func (p *Publisher) adopt(m *snapshot.Manifest) []byte {
+	if m == nil {
+		return nil
+	}
+	p.shelf.adopt(m.ID())
+	return m.Marshal()
+}
+
+// adoptPatches leaves out the one back. It returns nil if there is nothing to say.
+func (p *Publisher) adoptPatches(saved depot.Saved, former depot.Former) *catalog.Patch {
+	patch := &catalog.Patch{Manifest: p.adopt(saved.Forward), List: p.adopt(saved.List)}
 	if len(former.Stored) > 0 {
 		patch.Base, patch.Maker = former.Manifest.ID(), p.config.Name
 	} else if saved.List == nil {
-		return captured{snapshot: saved.Snapshot}, nil
+		return nil
 	}
-	return captured{saved.Snapshot, patch, func() {
-		// A release does without the patch back if the disk hangs over it.
-		if p.unlessDiskHangs(ctx, func(context.Context) error { saved.Back(); return nil }) == nil {
-			patch.Back = adopt(saved.Back())
-		}
-	}}, nil
+	return patch
 }
 
 // formerOf describes the snapshot that a rollout succeeds. It is zero for a new function.

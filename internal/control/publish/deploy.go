@@ -68,6 +68,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact r
 // release publishes a snapshot that has its first stored copy.
 func (p *Publisher) release(ctx context.Context, fn manifest.Function, c captured, rollout catalog.Rollout, progress runtime.Progress) (
 	catalog.Function, error) {
+	defer c.second.abandon()
 	m := c.snapshot
 	p.config.Step(StepSaved)
 
@@ -102,7 +103,16 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, c capture
 	if _, err := p.shelf.ensure(ctx, m, nil); err != nil {
 		return catalog.Function{}, fmt.Errorf("the new copy on %s is gone: %w", p.config.Name, err)
 	}
-	stored, err := p.storeSecond(ctx, fn.Name, m, rollout, progress)
+	var stored []string
+	if c.second.await(progress) {
+		since, stored, err = min(since, c.second.since), c.second.stored, c.second.err
+	} else {
+		var prefer []string
+		if c.patch != nil {
+			prefer = p.quickestToPatch(ctx, fn.Name, c.patch.Base)
+		}
+		stored, err = p.storeSecond(ctx, m, c.patch, prefer, progress)
+	}
 	if err != nil {
 		return catalog.Function{}, fmt.Errorf("nothing was published, because %w", err)
 	}

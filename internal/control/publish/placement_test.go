@@ -217,7 +217,7 @@ func TestUnlistedCopyThatCannotBeOpenedStopsCounting(t *testing.T) {
 func TestPatchGoesToANodeThatHasItsBaseInMemory(t *testing.T) {
 	f := newFleet(t, "a1", "b1", "b2", "b3", "b4")
 	base := f["a1"].deploy(t).Revisions()[0]
-	if got := f["a1"].quickestToPatch(t.Context(), "shop", base); !slices.Equal(got, base.Stored) {
+	if got := f["a1"].quickestToPatch(t.Context(), "shop", base.Snapshot.ID()); !slices.Equal(got, base.Stored) {
 		t.Errorf("with the base on disks alone it prefers %v; want %v", got, base.Stored)
 	}
 	other := "b1"
@@ -227,7 +227,7 @@ func TestPatchGoesToANodeThatHasItsBaseInMemory(t *testing.T) {
 	unpin, err := f[other].Pin(t.Context(), base)
 	must(t, err)
 	defer unpin()
-	if got := f["a1"].quickestToPatch(t.Context(), "shop", base); !slices.Equal(got, []string{other}) {
+	if got := f["a1"].quickestToPatch(t.Context(), "shop", base.Snapshot.ID()); !slices.Equal(got, []string{other}) {
 		t.Errorf("it prefers %v; want %s", got, other)
 	}
 }

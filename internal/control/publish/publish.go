@@ -77,7 +77,7 @@ const (
 // StepMoving comes before StepAsked if the snapshot is published already, as in a repair or a drain.
 const StepMoving = "replica-moving"
 
-// Steps lists the labels in the order in which a deploy passes them.
+// Steps lists the labels in the order in which a deploy passes them, but that the second node need not wait for StepSaved.
 var Steps = []string{StepWarmed, StepSaved, StepAsked, StepStored, StepReplicated, StepCommitted}
 
 // timing holds every period and patience. Safety depends on none of them.

@@ -16,7 +16,7 @@ func TestDeleteRemovesThePatchOfARevisionThatIsNoLongerKept(t *testing.T) {
 	base := m.deploy(t).Snapshot.ID()
 	saveWithList := func() (next, list snapshot.Manifest) {
 		contents := snapshot.Contents{Runtime: manifest.RuntimeWasm, State: []byte(rand.Text()), Layers: []snapshot.Layer{{}}}
-		saved, err := m.config.Depot.SaveAfter(t.Context(), depot.Former{}, contents, nil)
+		saved, err := m.config.Depot.SaveAfter(t.Context(), depot.Former{}, contents, depot.Watch{})
 		must(t, err)
 		return saved.Snapshot, *saved.List
 	}

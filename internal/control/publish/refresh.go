@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"sync"
 
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/manifest"
@@ -113,7 +112,9 @@ func (p *Publisher) remake(ctx context.Context, r catalog.Revision, input []byte
 		c, err = p.startAgain(starting, &r, rollout, progress)
 	}
 	if err == nil && rollout.Automatic && r.Spec.Runtime == manifest.RuntimeProcess { // a module takes nothing from its machine
-		err = p.checkReach(starting, r.Snapshot, c.snapshot)
+		if err = p.checkReach(starting, r.Snapshot, c.snapshot); err != nil {
+			c.second.abandon()
+		}
 	}
 	if err != nil {
 		return catalog.Function{}, cmp.Or(context.Cause(starting), err)
@@ -202,48 +203,4 @@ func (p *Publisher) load(ctx context.Context, r catalog.Revision, progress runti
 	}
 	unpin()
 	return nil, nil, err
-}
-
-// storeSecond has a new snapshot stored on two nodes, and names them. If that has a patch, it prefers a
-// node that stores the base, and sends the patches ahead.
-func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress runtime.Progress) ([]string, error) {
-	// Nothing refers to them yet, and the transfer may outlast the grace period.
-	defer p.shelf.pin(m.ID())()
-	patches := rollout.Patch.Manifests()
-	for _, patch := range patches {
-		defer p.shelf.pin(patch.ID())()
-	}
-	var base catalog.Revision
-	if len(patches) > 0 {
-		base, _ = p.config.Catalog.View().Functions[function].RevisionOf(rollout.Patch.Base)
-	}
-	return p.storeTwice(ctx, m, func(ctx context.Context, node string) {
-		progress.Step("storing a second copy on " + node)
-		var sending sync.WaitGroup
-		for _, patch := range patches {
-			if from, _, _ := patch.PatchEnds(); from == m.ID() { // see catalog.Patch.Maker
-				continue
-			}
-			sending.Go(func() {
-				var err error // without a patch, more of a snapshot travels
-				defer p.survive("a copy to "+node, &err)
-				err = p.storeOn(ctx, node, patch)
-			})
-		}
-		sending.Wait()
-	}, p.quickestToPatch(ctx, function, base)...)
-}
-
-// quickestToPatch names a node that has a patch's base in memory, or else those that must first load it from their disks.
-func (p *Publisher) quickestToPatch(ctx context.Context, function string, base catalog.Revision) []string {
-	if len(base.Stored) == 0 {
-		return nil
-	}
-	nodes := candidates(p.config.Catalog.View().Members, p.config.Name, inService, base.Stored...)
-	for i, progress := range p.askProgress(ctx, p.timing.tick/4, nodes, function, base.Snapshot.ID()) {
-		if progress.Arrived == 1 {
-			return nodes[i : i+1]
-		}
-	}
-	return base.Stored
 }

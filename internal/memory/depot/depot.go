@@ -105,6 +105,8 @@ type Depot struct {
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 
+	unwritten sync.Map // of *unwritten, by snapshot.ID
+
 	mu       sync.Mutex // guards the fields below, and those of each entry and storedCopy
 	closed   bool
 	images   map[snapshot.ID]*entry

@@ -29,6 +29,7 @@ type heir struct {
 	until   time.Time
 	due     bool             // the successor has yet to be published
 	reserve *reserve.Reserve // nil while the image is not here, or there is no room
+	bytes   int64            // of the image that is here
 	free    context.CancelFunc
 }
 
@@ -67,7 +68,7 @@ func (d *Depot) fitHeirsLocked(byWant []*entry, free *int64) {
 		if h.reserve == nil && h.due {
 			var ctx context.Context
 			ctx, h.free = context.WithCancel(d.ctx)
-			h.reserve = reserve.New(ctx, d.config.Log)
+			h.reserve, h.bytes = reserve.New(ctx, d.config.Log), size.Memory
 		}
 		if h.reserve != nil {
 			*free, fitted = *free-h.reserve.Keep(size, *free), append(fitted, h)
@@ -94,7 +95,10 @@ func (d *Depot) inheritLocked(o order, maxSurplus int64) *image.Blank {
 		if h.reserve == nil || h.due || !o.successor && !o.shortcuts.from(id) {
 			continue
 		}
-		if blank := h.reserve.Take(o.manifest.MemoryBytes, maxSurplus); blank != nil {
+		if o.manifest.MemoryBytes > 2*h.bytes { // a blank's file has room for no more
+			continue
+		}
+		if blank := h.reserve.Take(min(o.manifest.MemoryBytes, h.bytes), maxSurplus); blank != nil {
 			h.drop()
 			return blank
 		}

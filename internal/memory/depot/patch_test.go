@@ -13,7 +13,7 @@ import (
 
 // publishAfter saves the fleet's contents as base's successor on a1. It returns what tells a node of the patch.
 func (f *fleet) publishAfter(a1 *node, base snapshot.Manifest) func(*Config) {
-	saved, err := a1.SaveAfter(f.t.Context(), Former{Manifest: base}, f.contents, nil)
+	saved, err := a1.SaveAfter(f.t.Context(), Former{Manifest: base}, f.contents, Watch{})
 	check(f.t, err)
 	if saved.Forward == nil {
 		f.t.Fatal("no patch was made")

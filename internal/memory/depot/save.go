@@ -32,16 +32,24 @@ type Saved struct {
 	Back func() *snapshot.Manifest
 }
 
+// A Watch hears how SaveAfter goes. Either function may be nil.
+type Watch struct {
+	Wrote func(done, total int64) // bytes of the stored copy
+	// Offered is called at most once, when other nodes can fetch the snapshot and its patches. Its stored copy
+	// has its space by then, but may yet fail. Back is not set.
+	Offered func(Saved)
+}
+
 // Save seals a warm function into a snapshot, and returns once its stored copy
 // is synced to disk. progress, which may be nil, gets the bytes written so far.
 func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress func(done, total int64)) (snapshot.Manifest, error) {
-	saved, err := d.SaveAfter(ctx, Former{}, contents, progress)
+	saved, err := d.SaveAfter(ctx, Former{}, contents, Watch{Wrote: progress})
 	return saved.Snapshot, err
 }
 
 // SaveAfter is Save that also stores the patches which are worth having. A patch that
 // cannot be made is no error. A node that stores the forward one will Replicate with it, if it can.
-func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.Contents, progress func(done, total int64)) (Saved, error) {
+func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.Contents, watch Watch) (Saved, error) {
 	defer cores.Hold()()
 	ctx = d.onIdleCores(ctx)
 	s := &saving{Depot: d, claimed: make(chan struct{}), failed: make(chan struct{})}
@@ -65,20 +73,31 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 			s.warn(ctx, s.saveDiffs(ctx, former, forward, back))
 		}
 	}()
+	var saved Saved
+	var offering sync.WaitGroup
 	sealed, err := s.seal()
 	if err == nil {
-		err = d.writeSealed(ctx, sealed, &s.patched, sync.OnceFunc(func() { close(s.claimed) }), progress)
+		err = d.writeSealed(ctx, sealed, &s.patched, sync.OnceFunc(func() {
+			close(s.claimed)
+			offering.Go(func() {
+				saved.Snapshot = sealed.Manifest()
+				if len(contents.Layers) > 0 {
+					saved.List = s.savePatch(ctx, sealed.List())
+				}
+				if saved.Forward = <-forward; watch.Offered != nil {
+					watch.Offered(saved)
+				}
+			})
+		}), watch.Wrote)
 	}
 	if err != nil {
 		close(s.failed)
 		<-back // until then the contents may be read
+	}
+	if offering.Wait(); err != nil {
 		return Saved{}, err
 	}
-	saved := Saved{Snapshot: sealed.Manifest(), Back: sync.OnceValue(func() *snapshot.Manifest { return <-back })}
-	if len(contents.Layers) > 0 {
-		saved.List = s.savePatch(ctx, sealed.List())
-	}
-	saved.Forward = <-forward
+	saved.Back = sync.OnceValue(func() *snapshot.Manifest { return <-back })
 	return saved, nil
 }
 
@@ -152,6 +171,7 @@ func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back cha
 func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, patched *atomic.Bool, claimed func(),
 	progress func(done, total int64)) error {
 	defer sealed.DropPayloads()
+	defer d.offer(sealed)()
 	m := sealed.Manifest()
 	var mu sync.Mutex // guards done, and keeps the reports in order
 	var done int64

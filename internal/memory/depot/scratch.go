@@ -172,9 +172,12 @@ func (d *Depot) fetchPatchLocked(p Patch, feed source.Feed) *heldPatch {
 	return held
 }
 
-// findOrRelay is find that knows of patches too. A node that is fetching a snapshot fetches
+// findOrRelay is find that knows of patches and unwritten snapshots too. A node that is fetching a snapshot fetches
 // its patch for a child that asks, even if it has no use for that itself.
 func (d *Depot) findOrRelay(id snapshot.ID) (link.Stock, func(error)) {
+	if stock, done := d.findUnwritten(id); stock != nil {
+		return stock, done
+	}
 	if stock, done := d.find(id); stock != nil {
 		return stock, done
 	}

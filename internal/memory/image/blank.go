@@ -65,12 +65,12 @@ func NewBlank(size Size) (_ *Blank, err error) {
 
 // Suits reports whether an image's memory of the given size may use the blank,
 // and hold at most maxSurplus bytes for nothing. A blank that is over twice too
-// large is better kept for an image of its own size. An image may outgrow it a little, as a successor often does.
+// large is better kept for an image of its own size.
 func (b *Blank) Suits(memory, maxSurplus int64) bool {
 	if b.fresh == nil {
 		return b.region.suits(memory, maxSurplus)
 	}
-	return memory <= b.size.Memory+b.size.Memory/4 && memory >= b.size.Memory/2
+	return memory <= b.size.Memory && memory >= b.size.Memory/2
 }
 
 // Floor returns the bytes of memory that the blank cannot give up one by one.

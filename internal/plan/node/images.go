@@ -141,7 +141,7 @@ func (f *Function) paceImages() {
 	now, depot := f.node.now, f.node.Depot
 	if f.main.copy != plan.None && f.main.copy != plan.Whole && !f.main.filling() {
 		status := f.pool.Status()
-		heldBack := takeover.HeldBack(now-f.changedAt, status.Ready)
+		heldBack := takeover.HeldBack(now-f.changedAt, status.Ready, f.node.idleCores)
 		depot.SetUnhurried(f.main.Snapshot, f.unhurried || heldBack && status.Serving && !status.Slow && !f.takeover.Urgent(now))
 	}
 	if id, ok := f.takeover.InHand(); ok {

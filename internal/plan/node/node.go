@@ -42,7 +42,8 @@ type Node struct {
 	lists
 	lags
 	forecastAt   time.Duration
-	privateBytes int64 // of all instances, as each pool last said
+	idleCores    float64 // its share of the machine's, at the last observation
+	privateBytes int64   // of all instances, as each pool last said
 }
 
 // New returns a node with no functions.

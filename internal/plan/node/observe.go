@@ -23,6 +23,7 @@ func (n *Node) observe() (plan.Observation, []*Function) {
 		f.status = status
 	}
 	seen, freeMemory := n.Machine.Observe(n.privateBytes)
+	n.idleCores = seen.Heat.Cores * seen.Heat.IdleCPU / float64(1+seen.Heat.Neighbours)
 	seen.StandbyBytes, seen.Draining = n.standbyBytes(), n.phase >= Replacing
 	seen.Functions = make([]plan.Local, 0, len(n.awake))
 	for _, f := range n.awake {

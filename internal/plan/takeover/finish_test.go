@@ -153,7 +153,7 @@ func TestCopyThatTookAMomentToGetGoingIsKept(t *testing.T) {
 }
 
 func TestSuccessorIsHeldBackOnlyBrieflyAndOnlyOnABusyNode(t *testing.T) {
-	if !HeldBack(time.Second, 4) || HeldBack(time.Second, 0) || HeldBack(5*time.Second, 4) {
+	if !HeldBack(time.Second, 4, 1) || HeldBack(time.Second, 0, 1) || HeldBack(5*time.Second, 4, 1) || HeldBack(time.Second, 4, 4) {
 		t.Fail()
 	}
 }

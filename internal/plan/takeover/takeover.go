@@ -13,6 +13,8 @@ const (
 	Limit = 40 * time.Second
 	// holdBackFor is enough for a slowed copy of 600 MB where there are cores to spare.
 	holdBackFor = 3 * time.Second
+	// coresToSpare leave requests enough beside a copy at full speed.
+	coresToSpare = 2
 	// hurryAfter is how long the successor's image may wait its turn. It leaves the rest of Limit for the copy.
 	hurryAfter = 20 * time.Second
 	// retryEvery is the gap between two attempts to load a stored copy.
@@ -73,8 +75,9 @@ func (t *Tracker[ID]) noteWithdrawn(now time.Duration, id ID) {
 
 // HeldBack reports whether the successor's image is filled slowly, for the sake of a node's ready instances. That ends soon:
 // on busy cores such a copy takes many times as long, and buyers get the old data meanwhile.
-func HeldBack(sinceRelease time.Duration, ready int) bool {
-	return ready > 1 && sinceRelease < holdBackFor
+// idleCores are the node's share of those that its machine has.
+func HeldBack(sinceRelease time.Duration, ready int, idleCores float64) bool {
+	return ready > 1 && idleCores < coresToSpare && sinceRelease < holdBackFor
 }
 
 // Urgent reports whether the successor's image can wait no longer.
