@@ -54,6 +54,7 @@ type Config struct {
 	Events  *event.Log
 	Log     *slog.Logger     // default slog.Default
 	Now     func() time.Time // the agreed time of day; default time.Now
+	AtPeak  func() bool      // see renewal.AtPeak; default never
 
 	// FetchImage turns what a client sent for a container image into the artifact, which lasts until release is called.
 	FetchImage func(ctx context.Context, fn *manifest.Function, sent []byte,
@@ -135,6 +136,9 @@ func New(config Config) *Publisher {
 	}
 	if config.Now == nil {
 		config.Now = time.Now
+	}
+	if config.AtPeak == nil {
+		config.AtPeak = func() bool { return false }
 	}
 	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), republishing: make(chan struct{}, republishesAtOnce)}
 	p.warmUps.available, p.failures.last = ram.Available, map[string]string{}

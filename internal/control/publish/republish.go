@@ -25,6 +25,8 @@ type need struct {
 	why      string
 	// rotation says that the snapshot holds a secret's former value. Otherwise it is too old.
 	rotation bool
+	// canWait says that it may keep off a peak.
+	canWait bool
 	// cause changes whenever an attempt that has failed is worth making again at once.
 	cause string
 }
@@ -45,7 +47,7 @@ func needOf(view *catalog.View, function string, number int64, now time.Time) (n
 	} else if len(stale) > 0 && n.revision.Spec.HoldsReplacedSecret() { // it has no clones until then
 		n.why = "for the new value of " + strings.Join(stale, " and ")
 	} else {
-		n.why = n.revision.Age().Due(now, fn.Windows)
+		n.why, n.canWait = n.revision.Age().Due(now, fn.Windows), n.revision.Age().CanWait(now, fn.Windows)
 	}
 	return n, n.why != ""
 }
@@ -127,6 +129,10 @@ func (p *Publisher) attend(ctx context.Context, function string, number int64) {
 		}
 		if tried.err != nil {
 			p.keepFormerSecrets(ctx, n.revision)
+		}
+		if n.canWait && p.config.AtPeak() {
+			tried.began, tried.heard = time.Now(), time.Now() // the turns begin afterwards
+			continue
 		}
 		if time.Now().Before(tried.due) || !p.hasTurn(ctx, n.revision, &tried) {
 			continue

@@ -13,7 +13,7 @@ import (
 // Nil is none.
 type earlyCopy struct {
 	offered chan captured // takes the snapshot once it can be fetched
-	cancel context.CancelFunc
+	cancel  context.CancelFunc
 
 	ended  chan struct{} // closed once these three are set
 	since  int64         // the catalog's revision before any copy was promised; 0 if the attempt was not made

@@ -30,6 +30,10 @@ func (s Snapshot) Due(now time.Time, sales []calendar.Window) (why string) {
 	if !now.Before(s.halfAge()) {
 		return "at half its max_age"
 	}
+	return s.aheadOf(now, sales)
+}
+
+func (s Snapshot) aheadOf(now time.Time, sales []calendar.Window) (why string) {
 	for _, sale := range sales {
 		from, until := s.chanceBefore(sale)
 		if s.Started.Before(from) && !now.Before(from) && now.Before(until) {
@@ -39,9 +43,9 @@ func (s Snapshot) Due(now time.Time, sales []calendar.Window) (why string) {
 	return ""
 }
 
-// Overdue reports whether a renewal at half the age should have been published by now.
+// Overdue reports whether a renewal should have been published by now, even one that has waited out a peak.
 func (s Snapshot) Overdue(now time.Time) bool {
-	return s.MaxAge != 0 && now.After(s.halfAge().Add(2*s.Took+leastChance))
+	return s.MaxAge != 0 && now.After(s.latest().Add(2*s.Took+leastChance))
 }
 
 func (s Snapshot) halfAge() time.Time { return s.Started.Add(s.MaxAge / 2) }

@@ -45,7 +45,7 @@ func TestRenewalsComeAtHalfTheAgeAndOnceAheadOfASale(t *testing.T) {
 
 func TestRenewalIsOverdueOnlyOnceItHasHadItsTime(t *testing.T) {
 	s := Snapshot{Started: noon, Took: time.Minute, MaxAge: time.Hour}
-	if s.Overdue(noon.Add(31*time.Minute)) || !s.Overdue(noon.Add(33*time.Minute)) || (Snapshot{}).Overdue(noon) {
+	if s.Overdue(noon.Add(46*time.Minute)) || !s.Overdue(noon.Add(48*time.Minute)) || (Snapshot{}).Overdue(noon) {
 		t.Error("a renewal of a minute is overdue at the wrong time")
 	}
 }
