@@ -23,7 +23,9 @@ func (n *Node) observe() (plan.Observation, []*Function) {
 		f.status = status
 	}
 	seen, freeMemory := n.Machine.Observe(n.privateBytes)
-	n.idleCores = seen.Heat.Cores * seen.Heat.IdleCPU / float64(1+seen.Heat.Neighbours)
+	if h := seen.Heat; h != nil {
+		n.idleCores = h.Cores * h.IdleCPU / float64(1+h.Neighbours)
+	}
 	seen.StandbyBytes, seen.Draining = n.standbyBytes(), n.phase >= Replacing
 	seen.Functions = make([]plan.Local, 0, len(n.awake))
 	for _, f := range n.awake {
