@@ -75,7 +75,7 @@ func (b *Basis) index(ctx context.Context, d *Depot, former Former) (giveBack fu
 	patient, cancel := context.WithTimeout(ctx, basePatience)
 	defer cancel()
 	var unpacked *snapshot.Unpacked
-	if unpacked, giveBack, b.err = d.borrow(patient, former.Manifest, former.Stored); b.err != nil {
+	if unpacked, giveBack, b.err = d.borrow(patient, former.Manifest, former.Stored, false); b.err != nil {
 		return func() {}
 	}
 	b.base, b.err = snapshot.NewBase(ctx, unpacked)

@@ -57,7 +57,7 @@ func (d *Depot) Cache(m snapshot.Manifest, feed source.Feed, displace []snapshot
 					return err
 				}
 			}
-			d.patchSink(ctx, m, feed, w)
+			d.patchSink(ctx, order{manifest: m, feed: feed, standby: true}, w)
 			if w.Bitmap().Count() == m.Chunks() {
 				return nil
 			}

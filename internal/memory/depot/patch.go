@@ -9,7 +9,6 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/link"
 	"github.com/forktree/forktree/internal/memory/snapshot"
-	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -48,6 +47,7 @@ type shortcut struct {
 	patch      Patch
 	base       *entry // nil unless the patch's base is in memory
 	baseOnDisk bool
+	unhurried  bool        // that is loaded as slowly as a standby copy is filled
 	shares     []heldShare // the base's among them
 }
 
@@ -159,22 +159,24 @@ func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.
 	}
 	if len(patches) > 0 {
 		w.SetUncached(true)
-		d.patchSink(ctx, m, source.Feed{}, w, patches...)
+		d.patchSink(ctx, order{manifest: m}, w, patches...)
 	}
 }
 
 // patchSink fills what it can of a file that no request waits for.
-func (d *Depot) patchSink(ctx context.Context, m snapshot.Manifest, feed source.Feed, sink link.Sink, stored ...snapshot.Manifest) {
+func (d *Depot) patchSink(ctx context.Context, o order, sink link.Sink, stored ...snapshot.Manifest) {
+	m := o.manifest
 	if d.config.Shortcuts == nil || sink.Bitmap().Count() == m.Chunks() {
 		return
 	}
-	o := order{manifest: m, successor: true, shortcuts: d.config.Shortcuts(m.ID(), stored...)}
+	o.successor, o.shortcuts = true, d.config.Shortcuts(m.ID(), stored...)
 	d.mu.Lock()
 	s := d.pinShortcutLocked(o)
 	d.mu.Unlock()
 	if s != nil {
-		patch, release := d.openPatch(s.patch, feed)
+		patch, release := d.openPatch(s.patch, o.feed)
 		defer release()
+		s.unhurried = o.standby
 		d.take(ctx, s, patch, m, sink)
 	}
 }
@@ -206,7 +208,7 @@ func (d *Depot) applyPatch(ctx context.Context, s *shortcut, patch *image.Image,
 	}
 	if s.baseOnDisk {
 		id, _, _ := s.patch.Manifest.PatchEnds()
-		base, release, err := d.borrowFromDisk(ctx, id)
+		base, release, err := d.borrowFromDisk(ctx, id, s.unhurried)
 		if err != nil {
 			return err
 		}

@@ -66,12 +66,14 @@ func (d *Depot) fillScratch(ctx context.Context, img *image.Image, feed source.F
 
 // borrow lends a snapshot's bytes: its image's, or else those of a scratch image, which
 // comes from the disk or from the given nodes.
-func (d *Depot) borrow(ctx context.Context, m snapshot.Manifest, from []string) (_ *snapshot.Unpacked, release func(), err error) {
+func (d *Depot) borrow(ctx context.Context, m snapshot.Manifest, from []string, unhurried bool) (_ *snapshot.Unpacked, release func(), err error) {
 	img, giveBack, err := d.wholeOrScratch(m)
 	if err != nil {
 		return nil, nil, err
 	}
 	if !poll.Closed(img.Whole()) {
+		img.SetUnhurried(unhurried)
+		img.SetStandby(unhurried)
 		if err := d.fillScratch(ctx, img, source.Feed{Stripes: slices.Repeat([][]string{from}, replicaStreams)}); err != nil {
 			giveBack()
 			return nil, nil, err
@@ -100,13 +102,13 @@ func (d *Depot) wholeOrScratch(m snapshot.Manifest) (_ *image.Image, giveBack fu
 	}, err
 }
 
-func (d *Depot) borrowFromDisk(ctx context.Context, id snapshot.ID) (_ *snapshot.Unpacked, release func(), _ error) {
+func (d *Depot) borrowFromDisk(ctx context.Context, id snapshot.ID, unhurried bool) (_ *snapshot.Unpacked, release func(), _ error) {
 	stock, done := d.find(id)
 	if stock == nil {
 		return nil, nil, ErrNotStored
 	}
 	done(nil)
-	return d.borrow(ctx, stock.Manifest(), nil)
+	return d.borrow(ctx, stock.Manifest(), nil, unhurried)
 }
 
 // A heldPatch is a patch in memory, whole or not. One that could not be fetched lingers
