@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/reserve"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/sys/cores"
 )
 
 // Making its pages is most of the time that a successor's image takes, and can be done while that snapshot is
@@ -17,6 +18,8 @@ import (
 const (
 	// mostHeirs bounds their memory, and the cores that touch it at half a core each.
 	mostHeirs = 4
+	// heirsLeave is the idle share of the cores below which none is touched.
+	heirsLeave = 0.25
 	// heirLingers is how long one waits for its image once that has been published.
 	heirLingers = 10 * time.Second
 	// longestNotice bounds the effect of a wrong clock.
@@ -68,7 +71,7 @@ func (d *Depot) fitHeirsLocked(byWant []*entry, free *int64) {
 		if h.reserve == nil && h.due {
 			var ctx context.Context
 			ctx, h.free = context.WithCancel(d.ctx)
-			h.reserve, h.bytes = reserve.New(ctx, d.config.Log), size.Memory
+			h.reserve, h.bytes = reserve.NewYielding(ctx, d.config.Log, d.shortOfCores), size.Memory
 		}
 		if h.reserve != nil {
 			*free, fitted = *free-h.reserve.Keep(size, *free), append(fitted, h)
@@ -80,6 +83,10 @@ func (d *Depot) fitHeirsLocked(byWant []*entry, free *int64) {
 		}
 		return time.Now().After(h.until)
 	})
+}
+
+func (d *Depot) shortOfCores() bool {
+	return d.config.IdleCores != nil && d.config.IdleCores() < heirsLeave*float64(cores.All())
 }
 
 func (h *heir) drop() {

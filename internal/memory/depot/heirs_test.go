@@ -3,6 +3,7 @@ package depot
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,22 @@ func TestMemoryForASuccessorGivesWayAndLapses(t *testing.T) {
 	n.foresee(f.manifest, time.Minute)
 	n.Foresee(map[snapshot.ID]time.Duration{f.manifest.ID(): time.Millisecond})
 	eventually(t, "the notice to lapse", func() bool { return held() == 0 })
+}
+
+func TestMemoryForASuccessorIsTouchedOnlyOnIdleCores(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a1", "b1")
+	f.publisher("a1")
+	var idle, asked atomic.Int64
+	n := f.start("b1", func(c *Config) { c.IdleCores = func() float64 { asked.Add(1); return float64(idle.Load()) } })
+	f.awaitRight(n.fetch(from("a1")))
+	n.Foresee(map[snapshot.ID]time.Duration{f.manifest.ID(): time.Minute})
+	eventually(t, "a few looks at the cores", func() bool { return asked.Load() > 2 })
+	if held := n.Stats().ReserveBytes; held != 0 {
+		t.Errorf("it has touched %d bytes", held)
+	}
+	idle.Store(1024)
+	n.foresee(f.manifest, time.Minute)
 }
 
 func TestSecondCopyIsMadeWhileTheFirstIsWritten(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 	// watchEvery is how often the machine's free memory is looked at. The kernel
 	// cannot take a blank back by itself.
 	watchEvery = time.Second
+	// yieldFor is how soon one that has yielded looks again.
+	yieldFor = 100 * time.Millisecond
 	// linger is how long a recycled blank is held though none is wanted. A node
 	// may drop an old revision a moment before it asks for room for the new one.
 	linger = 3 * time.Second
@@ -34,6 +36,7 @@ const (
 // A Reserve is safe for concurrent use.
 type Reserve struct {
 	log     *slog.Logger
+	busy    func() bool
 	changed chan struct{}
 
 	blankMu sync.Mutex // held while a few megabytes are touched; taken before mu
@@ -52,7 +55,12 @@ type Reserve struct {
 
 // New returns an empty reserve that lasts until ctx ends.
 func New(ctx context.Context, log *slog.Logger) *Reserve {
-	r := &Reserve{log: log, changed: make(chan struct{}, 1)}
+	return NewYielding(ctx, log, func() bool { return false })
+}
+
+// NewYielding is New for one that touches nothing while busy says that requests need the cores.
+func NewYielding(ctx context.Context, log *slog.Logger, busy func() bool) *Reserve {
+	r := &Reserve{log: log, busy: busy, changed: make(chan struct{}, 1)}
 	go r.run(ctx)
 	return r
 }
@@ -162,7 +170,7 @@ func (r *Reserve) Take(memory, maxSurplus int64) *image.Blank {
 func (r *Reserve) Bytes() (held, missing int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.short {
+	if r.short || r.busy() {
 		return r.held, 0
 	}
 	return r.held, max(0, r.target.Bytes()-r.held)
@@ -202,6 +210,9 @@ func (r *Reserve) step() (wait time.Duration, more bool) {
 	}
 	if short || wait > 0 || target.Bytes() == 0 || r.blank != nil && r.blank.Finished() {
 		return watchEvery, target.Bytes() > 0
+	}
+	if r.busy() {
+		return yieldFor, true
 	}
 	began := time.Now()
 	if err := r.touch(target); err != nil {
