@@ -27,10 +27,9 @@ type Planner struct {
 	weights    map[string]standby.Weight
 	gatherings map[string]gathering // by the chain's first function
 	weighAt    time.Duration
-	chainBytes map[string]int64 // of their images, by standby.Weight's Chain
-	calmAt     time.Duration    // when standby copies may begin again
-	standbyAt  time.Duration    // when the next search for them is due
-	surgedAt   time.Duration    // when any function's demand last surged
+	calmAt     time.Duration // when standby copies may begin again
+	standbyAt  time.Duration // when the next search for them is due
+	surgedAt   time.Duration // when any function's demand last surged
 	steppedAt  time.Duration
 	stopping   bool // standby copies, at the last step
 }

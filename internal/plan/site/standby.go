@@ -183,7 +183,6 @@ func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
 		}
 	}
 	share := float64(len(p.Fleet.Nodes(p.Site))) / float64(p.Fleet.Size())
-	places := p.chainPlaces()
 	for f, s := range surveys {
 		weight, peak := p.weights[s.fn.Name], s.standby.peak.Update(p.Now, s.want)
 		demand := standby.Demand(max(s.fn.Quota, weight.Quota), max(s.fn.Scheduled, weight.Scheduled), share, peak)
@@ -194,7 +193,6 @@ func (p *step) standbySites(surveys []*survey) (sites [tiers]standby.Site) {
 				sites[t].Nodes[n.index].Holds[f] = s.planned(n, t)
 			}
 		}
-		sites[memory].Functions[f].Places = places[weight.Chain]
 	}
 	return sites
 }
@@ -209,12 +207,6 @@ func (p *step) weighFunctions() {
 		functions[fn.Name] = standby.Declared{Priority: fn.Priority, Quota: fn.Quota, Scheduled: fn.Scheduled, Calls: fn.Calls}
 	}
 	p.weights, p.weighAt = standby.Weigh(functions), p.Now+tuning.IdlePeriod
-	p.chainBytes = map[string]int64{}
-	for _, fn := range p.Deployed {
-		if chain := p.weights[fn.Name].Chain; chain != "" {
-			p.chainBytes[chain] += fn.ImageBytes
-		}
-	}
 }
 
 // improveStandby orders the copies that can start now. Memory comes first, and never waits for a copy to a disk.

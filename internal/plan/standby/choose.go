@@ -37,9 +37,6 @@ type Function struct {
 	Demand float64 // see Demand
 	Quota  int
 	Rank   float64 // see Weight
-	// Places, if set, ranks the nodes from 0. A copy then counts as the k-th if its node does, however many there are.
-	// So functions that have the same Places come to share nodes.
-	Places []int
 }
 
 // Demand weighs a function, in instances. The quota says what may come, the site's
@@ -116,12 +113,11 @@ func (s Site) supplies() []supply {
 }
 
 // worth is that of the node's copy, or of the one that it would have.
-func (s Site) worth(supplies []supply, f, node int) float64 {
-	n := s.Nodes[node]
+func (s Site) worth(supplies []supply, f int, n Node) float64 {
 	others, fn := supplies[f].plus(-1, s.of(n, f)), s.Functions[f]
 	var gain float64
 	if !s.Disk || !n.holdsInOther(f) {
-		gain = others.gainOfNode(fn, node)
+		gain = others.gainOfNode(fn)
 	}
 	if s.Disk {
 		gain += others.gainOfDisk()
@@ -130,18 +126,14 @@ func (s Site) worth(supplies []supply, f, node int) float64 {
 }
 
 // gainOfNode weighs one more node that can start the function without the network.
-func (s supply) gainOfNode(fn Function, node int) float64 {
-	k := float64(s.copies + 1)
-	if fn.Places != nil {
-		k = float64(fn.Places[node] + 1)
-	}
+func (s supply) gainOfNode(fn Function) float64 {
 	switch {
 	case s.copies == 0:
-		return firstCopy * math.Pow(firstCopy, fn.Rank) / k
+		return firstCopy * math.Pow(firstCopy, fn.Rank)
 	case s.enoughFor(fn):
-		return surplusCopy / k
+		return surplusCopy / float64(s.copies+1)
 	}
-	return 1 / k
+	return 1 / float64(s.copies+1)
 }
 
 // gainOfDisk weighs one more copy that outlasts evictions and restarts.
@@ -162,10 +154,10 @@ func (s supply) enoughFor(fn Function) bool {
 func (s Site) Worths() [][]float64 {
 	supplies := s.supplies()
 	worths := make([][]float64, len(s.Nodes))
-	for i := range s.Nodes {
+	for i, n := range s.Nodes {
 		worths[i] = make([]float64, len(s.Functions))
 		for f := range s.Functions {
-			worths[i][f] = s.worth(supplies, f, i)
+			worths[i][f] = s.worth(supplies, f, n)
 		}
 	}
 	return worths

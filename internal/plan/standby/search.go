@@ -102,7 +102,7 @@ func (s *search) bestOffer(f int) (best offer) {
 		if n.Holds[f] != Lacks || !s.shelf(i).open {
 			continue
 		}
-		worth := s.worth(s.supplies, f, i)
+		worth := s.worth(s.supplies, f, n)
 		victims, loss, fits := s.makeRoom(i, s.Functions[f].Bytes, worth)
 		if !fits || s.Settled && len(victims) > 0 && s.supplies[f].onDisk > 0 {
 			continue
@@ -120,7 +120,7 @@ func (s *search) idleImages(node int) []idleImage {
 		sh.idle = []idleImage{}
 		for f, holding := range n.Holds {
 			if holding == Idle {
-				sh.idle = append(sh.idle, idleImage{f, s.worth(s.supplies, f, node)})
+				sh.idle = append(sh.idle, idleImage{f, s.worth(s.supplies, f, n)})
 			}
 		}
 		slices.SortStableFunc(sh.idle, func(a, b idleImage) int { return cmp.Compare(a.worth, b.worth) })

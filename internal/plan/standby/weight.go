@@ -1,9 +1,6 @@
 package standby
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // A Declared is what a function's manifest and schedule say of its importance.
 type Declared struct {
@@ -18,8 +15,6 @@ type Weight struct {
 	// Rank places its priority evenly between 0, for the lowest in use, and 1. Only their order has a meaning.
 	Rank             float64
 	Quota, Scheduled int
-	// Chain is the first by name of the functions that calls link it to, itself included. It is empty if there are no others.
-	Chain string
 }
 
 // Weigh takes all functions, by name.
@@ -50,36 +45,10 @@ func Weigh(functions map[string]Declared) map[string]Weight {
 	}
 	slices.Sort(priorities)
 	priorities = slices.Compact(priorities)
-	chains := chainsOf(functions)
 	weights := make(map[string]Weight, len(raised))
 	for name, d := range raised {
 		place, _ := slices.BinarySearch(priorities, d.Priority)
-		weights[name] = Weight{float64(place) / float64(max(1, len(priorities)-1)), d.Quota, d.Scheduled, chains[name]}
+		weights[name] = Weight{float64(place) / float64(max(1, len(priorities)-1)), d.Quota, d.Scheduled}
 	}
 	return weights
-}
-
-func chainsOf(functions map[string]Declared) map[string]string {
-	linked := map[string][]string{}
-	for name, d := range functions {
-		for _, callee := range d.Calls {
-			if _, deployed := functions[callee]; deployed && callee != name {
-				linked[name], linked[callee] = append(linked[name], callee), append(linked[callee], name)
-			}
-		}
-	}
-	chains := map[string]string{}
-	var join func(name, chain string)
-	join = func(name, chain string) {
-		if chains[name] == "" {
-			chains[name] = chain
-			for _, other := range linked[name] {
-				join(other, chain)
-			}
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(linked)) {
-		join(name, name)
-	}
-	return chains
 }

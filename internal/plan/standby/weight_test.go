@@ -15,7 +15,7 @@ func TestACalledFunctionWeighsAsMuchAsItsCallers(t *testing.T) {
 		"browse":   {Quota: 80},
 	})
 	want := map[string]Weight{
-		"checkout": {1, 20, 12, "checkout"}, "pricing": {1, 30, 12, "checkout"}, "rates": {1, 30, 12, "checkout"}, "queue": {0.5, 5, 0, ""}, "browse": {0, 80, 0, ""},
+		"checkout": {1, 20, 12}, "pricing": {1, 30, 12}, "rates": {1, 30, 12}, "queue": {0.5, 5, 0}, "browse": {0, 80, 0},
 	}
 	if !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
