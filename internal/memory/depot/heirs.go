@@ -65,7 +65,8 @@ func (d *Depot) fitHeirsLocked(byWant []*entry, free *int64) {
 	var fitted []*heir
 	for _, e := range byWant {
 		h, size := d.heirs[e.image.ID()], image.Size{Memory: e.image.Manifest().MemoryBytes}
-		if h == nil || e.filling || size.Memory > *free || len(fitted) == mostHeirs || time.Now().After(h.until) {
+		// A node without room for both images overwrites the old one, whose pages exist.
+		if h == nil || e.filling || e.footprint() > *free || len(fitted) == mostHeirs || time.Now().After(h.until) {
 			continue
 		}
 		if h.reserve == nil && h.due {
