@@ -32,8 +32,9 @@ const (
 
 // A gathering is what a planner remembers of a chain.
 type gathering struct {
-	nodes []string // the near ones
-	width demand.Steady
+	nodes      []string // the near ones
+	width      demand.Steady
+	steadyFrom time.Duration // since when it has been busy, and has needed no more nodes
 }
 
 // A nearness is one function's part of a gathering.
@@ -49,8 +50,12 @@ func (p *step) gatherChains(surveys []*survey) {
 		return
 	}
 	p.near = map[*survey]nearness{}
+	wanted := 0
+	for _, s := range surveys {
+		wanted += btoi(s.want > 0 && plan.FunctionOf(s.fn.Name) == s.fn.Name)
+	}
 	for _, chain := range chainsOf(surveys) {
-		p.gather(chain)
+		p.gather(chain, wanted > len(chain))
 	}
 }
 
@@ -84,17 +89,23 @@ func chainsOf(surveys []*survey) (chains [][]*survey) {
 	}
 }
 
-func (p *step) gather(chain []*survey) {
+func (p *step) gather(chain []*survey, besideOthers bool) {
 	g := p.gatherings[chain[0].fn.Name]
 	ranked := p.rankForChain(chain, g.nodes)
 	width := g.width.Update(p.Now, float64(p.widthFor(chain, ranked)), tuning.RebalanceEvery)
+	busy := slices.ContainsFunc(chain, (*survey).isBusy)
+	if width > len(g.nodes) || !busy {
+		g.steadyFrom = p.Now
+	}
+	// In a ramp, other functions may soon want the site, and the gathering would end before an image had paid for its load.
+	lasting := !besideOthers || p.Now > max(g.steadyFrom, p.surgedAt)+tuning.StandbyCalm
 	g.nodes = nil
 	if width <= len(ranked) && width < len(p.Nodes) && !p.crowdedBeside(chain) {
 		for _, i := range ranked[:width] {
 			g.nodes = append(g.nodes, p.Nodes[i].Name)
 		}
 		for _, s := range chain {
-			p.near[s] = s.nearest(ranked, width, slices.ContainsFunc(chain, (*survey).isBusy))
+			p.near[s] = s.nearest(ranked, width, busy, lasting)
 		}
 	}
 	p.gatherings[chain[0].fn.Name] = g
@@ -153,11 +164,11 @@ func (p *step) widthFor(chain []*survey, ranked []int) int {
 }
 
 // nearest stands the next of the ranked nodes in for a near one that lacks the image.
-func (s *survey) nearest(ranked []int, width int, busy bool) nearness {
+func (s *survey) nearest(ranked []int, width int, busy, lasting bool) nearness {
 	near := nearness{busy: busy}
 	hops := s.entry.Forecast(demand.NearFuture) * tuning.Horizon.Seconds() / float64(width)
 	// A chain that has just woken needs the cores for its starts.
-	mayCopy := busy && s.Now > s.quietAt+tuning.OnsetSettles
+	mayCopy := busy && s.Now > s.quietAt+tuning.OnsetSettles && lasting
 	for place, i := range ranked {
 		switch n := s.member(s.Nodes[i].Name); {
 		case len(near.nodes) == width:

@@ -83,3 +83,14 @@ func TestARightInUseIsRecalledToItsChainsNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainThatHasJustBecomeBusyBesideOtherFunctionsGetsNoCopy(t *testing.T) {
+	copies, _ := fetchesOf(planTenants(
+		tenant{name: "checkout", busy: 4, running: []int{2, 2}, calls: []string{"rates"}},
+		tenant{name: "rates", busy: 2, running: []int{1}},
+		tenant{name: "browse", busy: 0.2, running: []int{0, 0, 0, 0, 0, 1}},
+	)["rates"])
+	if len(copies) > 0 {
+		t.Errorf("rates is copied to %v", copies)
+	}
+}
