@@ -32,6 +32,7 @@ func (n *node) serve(stop context.Context) error {
 	publisher := publish.New(publish.Config{
 		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime, History: &n.starts,
 		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now, FetchImage: oci.FetchBehind(n.hasMetrics),
+		AtPeak: n.loop.atPeak,
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)
