@@ -258,7 +258,7 @@ func (s *stream) land() {
 			img.hear(l, !s.peer)
 			img.steering.Offered(n.now, s.id, l.Offer)
 		} else if img.add(l.run); img.steering != nil {
-			img.steering.Received(n.now, s.id, l.run)
+			img.steering.Received(n.now, s.id, l.run, int(img.snapshot.runBytes()))
 		}
 		img.act()
 		img.progressed()

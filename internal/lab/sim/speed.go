@@ -3,6 +3,8 @@ package sim
 import (
 	"cmp"
 	"time"
+
+	"github.com/forktree/forktree/internal/plan"
 )
 
 // testSpeed stands in for package speedtest. It gives what the peers can send between
@@ -10,7 +12,7 @@ import (
 // megabytes are charged to nobody.
 func (n *node) testSpeed(peers []string) {
 	rate := 0.0
-	for _, name := range peers {
+	for _, name := range plan.Distinct(peers, "") {
 		if peer := n.named[name]; peer.running() && n.joined(n.machine, peer) {
 			rate += min(peer.out.perSecond, cmp.Or(peer.hardware.PeerMbit*1e6/8, peer.out.perSecond))
 		}

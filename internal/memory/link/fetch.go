@@ -126,7 +126,7 @@ func (f *Fetch) adopt(feed *source.Feed) {
 		sources += min(len(list), 1)
 	}
 	f.sources.Store(int32(sources))
-	f.peers.Store(int32(len(feed.Peers)))
+	f.peers.Store(int32(len(feed.Peers) * feed.ConnsToPeer()))
 }
 
 // Follow passes on newer advice: see source.Machine.Follow. It never blocks, and is

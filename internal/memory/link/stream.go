@@ -213,7 +213,7 @@ func (s *stream) receive(added func(i int)) {
 		}
 		f.tell(func(m *source.Machine, now time.Duration) {
 			f.reach(FirstChunk, s.node)
-			m.Received(now, s.id, c.Index)
+			m.Received(now, s.id, c.Index, len(sealed))
 		})
 		if added != nil {
 			added(c.Index)

@@ -16,6 +16,7 @@ type function struct {
 	snapshot       string
 	imports        map[string]*importing // by site
 	lastCopies     map[string]lastCopy   // by site
+	spares         map[string][]string   // by site
 	standbyImports map[string]string     // by site, the one that it takes a standby copy from
 	rebalanceAt    time.Duration
 	stranded       int // rights that no site reported at the last rebalancing

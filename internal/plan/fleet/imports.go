@@ -82,6 +82,7 @@ func (c *census) planImports(hold plan.Hold) {
 	}
 	if peers > 0 {
 		c.spreadExports(byName)
+		c.planSpares(byName)
 	}
 	for _, s := range c.counted {
 		in := c.imports[s.name]

@@ -139,10 +139,10 @@ func (p *Planner) Tested(v plan.View, rate float64) (peers []string) {
 	return p.nextPeers(v)
 }
 
-// nextPeers goes round the site's other nodes.
+// nextPeers goes round the site's other nodes. In a small site it names each several times, as one connection carries less than a link.
 func (p *Planner) nextPeers(v plan.View) (peers []string) {
 	nodes, rank := v.Fleet.Nodes(v.Site), v.Fleet.Rank(v.Self)
-	for range min(tuning.TestPeers, len(nodes)-1) {
+	for range tuning.TestPeers * min(1, len(nodes)-1) {
 		peers = append(peers, nodes[(rank+1+p.testPeer%(len(nodes)-1))%len(nodes)])
 		p.testPeer++
 	}

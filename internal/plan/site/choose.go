@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/demand"
@@ -67,7 +68,7 @@ type choice struct {
 // join takes the first of the ranked nodes.
 func (c *choice) join(ranked []heat.Prediction, why string) {
 	p, n := ranked[0], c.member(ranked[0].Node)
-	c.joiners = append(c.joiners, joiner{n, why, c.slow(p), c.ratings(ranked)})
+	c.joiners = append(c.joiners, joiner{n, why, c.slow(p), float64(c.job.Bytes) / max(p.Link, p.CPU, time.Millisecond).Seconds(), c.ratings(ranked)})
 	c.free = slices.DeleteFunc(c.free, func(other heat.Prediction) bool { return other.Node == p.Node })
 	c.running += btoi(n.Serving || !c.slow(p) && !p.FromDisk)
 	if !n.Serving {

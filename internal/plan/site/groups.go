@@ -21,12 +21,14 @@ type group struct {
 	// imports is nil unless the group brings the image into the site. Its sources, by
 	// stripe, then follow the lead's latest word.
 	imports       [][]string
+	spares        []string
 	importStreams int // as many as are of use on the path
 }
 
 type peer struct {
 	name    string
 	slow    bool
+	intake  float64
 	feed    source.Feed // the latest that it has been given
 	changed bool        // since its first
 	// silentSince is 0 while it reports. A silent node's stripes go to the others, but it
@@ -45,7 +47,7 @@ func newGroup(snapshot string, now time.Duration, joiners []joiner) *group {
 
 func (g *group) add(joiners []joiner) {
 	for _, j := range joiners {
-		g.members = append(g.members, peer{name: j.Name, slow: j.slow})
+		g.members = append(g.members, peer{name: j.Name, slow: j.slow, intake: j.intake})
 	}
 }
 
@@ -123,7 +125,7 @@ func (g *group) feeds(siteOf func(string) string) map[string]source.Feed {
 	}
 	feeds := map[string]source.Feed{}
 	for _, p := range g.members {
-		feed := source.Feed{Stripes: make([][]string, len(lineages))}
+		feed := source.Feed{Stripes: make([][]string, len(lineages)), Spares: g.spares, Intake: p.intake}
 		for stripe, lineage := range lineages {
 			if relays[owners[stripe]] == p.name {
 				feed.Stripes[stripe] = plan.Distinct(lineage, p.name)
@@ -187,12 +189,18 @@ func (s *survey) updateFeeds() {
 				g.imports[stripe] = s.importSources(stripe)
 			}
 		}
+		if s.plan.Snapshot == g.snapshot && len(s.plan.Spares) > 0 {
+			g.spares = s.plan.Spares
+		}
 		feeds := g.feeds(s.Fleet.SiteOf)
 		for i := range g.members {
 			p := &g.members[i]
 			n, feed := s.member(p.name), s.policy.Feed(feeds[p.name], s.fn.Publishers)
 			if n == nil {
 				continue
+			}
+			if n.Serving || s.unhurried(n) { // its copy is paced
+				feed.Intake, feed.Spares = 0, nil
 			}
 			if p.feed.Stripes != nil && !feed.SameParents(p.feed) {
 				p.changed = true

@@ -77,6 +77,7 @@ type joiner struct {
 	*surveyed
 	need    string
 	slow    bool           // its copy will take more than twice the usual time
+	intake  float64        // see source.Feed
 	ratings []event.Rating // its own, then those of the nodes passed over
 }
 

@@ -26,6 +26,11 @@ type Feed struct {
 	// Peers have the same number of stripes in their feeds.
 	Peers []string `cbor:",omitempty"`
 
+	// Intake is the bytes a second that the node's link and cores are thought to manage, or 0 if the fetch is in no hurry.
+	// One that gets less turns to the Spares, which are nodes of other sites.
+	Intake float64  `cbor:",omitempty"`
+	Spares []string `cbor:",omitempty"`
+
 	// Lazy lists the parents to try for the lazy link. Empty means a full fork.
 	Lazy []string
 	// Eager starts lazy clones however slow the link turns out to be.
@@ -38,13 +43,13 @@ type Feed struct {
 
 // SameParents reports whether two feeds differ at most in their lazy links.
 func (f Feed) SameParents(other Feed) bool {
-	return slices.Equal(f.Peers, other.Peers) && slices.EqualFunc(f.Stripes, other.Stripes, slices.Equal)
+	return slices.Equal(f.Peers, other.Peers) && f.Intake == other.Intake && slices.Equal(f.Spares, other.Spares) && slices.EqualFunc(f.Stripes, other.Stripes, slices.Equal)
 }
 
 // Updated returns the feed with whatever a newer one has to say in place of its own.
 func (f Feed) Updated(newer Feed) Feed {
 	if len(newer.Parents()) > 0 {
-		f.Stripes, f.Peers = newer.Stripes, newer.Peers
+		f.Stripes, f.Peers, f.Spares, f.Intake = newer.Stripes, newer.Peers, newer.Spares, newer.Intake
 	}
 	if len(newer.Lazy) > 0 {
 		f.Lazy, f.Eager = newer.Lazy, newer.Eager

@@ -48,6 +48,8 @@ type Machine struct {
 	stripeCount int
 	stripes     []*stripe // those that this node brings in
 	peers       []string
+	spares      []string
+	pace        pace
 	lazy        lazyLink
 	search      search
 	orphan      orphan
@@ -65,11 +67,13 @@ type Machine struct {
 
 // New starts a fetch. Its first Actions open the connections.
 func New(config Config, now time.Duration) *Machine {
+	seed := crc32.ChecksumIEEE([]byte(config.Self))
 	m := &Machine{
-		config: config, random: rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(config.Self))), 0)),
+		config: config, random: rand.New(rand.NewPCG(uint64(seed), 0)),
 		now: now, lastTick: now, chunks: newChunks(config),
 		suspectUntil: map[string]time.Duration{}, strikes: map[string]int{}, account: account{began: now, from: map[string]int{}},
 	}
+	m.pace = pace{stale: NewSet(config.Chunks), ageing: NewSet(config.Chunks), next: int(seed >> 8)}
 	m.Follow(now, config.Feed)
 	return m
 }
@@ -113,7 +117,7 @@ func (m *Machine) Accepted(now time.Duration, id ConnID, offer Offer) {
 		return
 	}
 	c.fit(c.firstAnswer/3, m.config.ChunkBytes)
-	if m.takeOffer(c, offer); !c.planned {
+	if m.takeOffer(c, offer); !c.planned && !c.extra {
 		m.judgeFind(c)
 		m.advance()
 	}
@@ -128,9 +132,10 @@ func (m *Machine) Offered(now time.Duration, id ConnID, offer Offer) {
 	}
 }
 
-// Received says that a chunk has come on a connection, and has been verified and kept.
-func (m *Machine) Received(now time.Duration, id ConnID, chunk int) {
+// Received says that a chunk has come on a connection, in so many bytes, and has been verified and kept.
+func (m *Machine) Received(now time.Duration, id ConnID, chunk, bytes int) {
 	c := m.hear(now, id)
+	m.pace.bytes += bytes
 	if !m.have.Has(chunk) {
 		m.have.Add(chunk)
 		m.missing--
@@ -141,6 +146,7 @@ func (m *Machine) Received(now time.Duration, id ConnID, chunk int) {
 		c.deliver(m.awake, chunk)
 		c.has.Add(chunk)
 		m.account.from[c.node]++
+		c.lately += float64(bytes) / period.Seconds()
 		c.delivered, c.proved = c.delivered+1, true
 		if m.replaces(c) {
 			m.rescued(&m.orphan, c)
@@ -184,6 +190,7 @@ func (m *Machine) Tick(now time.Duration) {
 		m.checkSilence(c)
 	}
 	m.charge(tick)
+	m.keepPace(tick)
 	m.judgeRate(tick)
 	m.advance()
 	m.recount()
@@ -202,6 +209,7 @@ func (m *Machine) fail(c *conn, cause Cause) {
 	switch {
 	case c.role == Lazy:
 		m.failLazy(c, cause)
+	case c.extra: // nothing depended on it
 	case c.accepted && !c.stalled, !c.accepted && c.planned && !c.peer && !m.fedBesides(c.stripe):
 		m.orphaned(&m.orphan, c, cause)
 	}

@@ -25,6 +25,8 @@ type conn struct {
 	planned  bool    // the feed names it; the search found the others
 	peer     bool    // otherwise a bulk stream is from a source
 	stripe   *stripe // the one that a source is asked for first
+	extra    bool    // one of the feed's spares
+	twin     bool    // a further connection to a peer
 	accepted bool
 	leaving  bool // it is asked for no more
 	closed   bool
@@ -41,9 +43,10 @@ type conn struct {
 	start            int             // the word at which picking from a peer begins
 	keptUp           time.Duration   // when a peer was last neither stalled nor lagging
 	stalled, lagging bool
-	overtaken        bool // a chunk that it was asked for ahead came sooner from elsewhere
-	proved           bool // it has delivered since it last stalled
-	delivered        int  // chunks in the present period of the search
+	overtaken        bool    // a chunk that it was asked for ahead came sooner from elsewhere
+	proved           bool    // it has delivered since it last stalled
+	lately           float64 // bytes a second, smoothed
+	delivered        int     // chunks in the present period of the search
 }
 
 // serving reports whether a bulk stream can be asked for chunks.
@@ -90,6 +93,7 @@ func (m *Machine) regroup(feed Feed) {
 	stripes := feed.Stripes[:min(len(feed.Stripes), MaxStripes)]
 	m.config.Feed, m.stripeCount, m.stripes = feed, max(len(stripes), 1), nil
 	m.peers = m.candidates(feed.Peers[:min(len(feed.Peers), MaxPeers)])
+	m.spares = m.candidates(feed.Spares[:min(len(feed.Spares), MaxPeers)])
 	m.endRound()
 	for _, c := range slices.Clone(m.conns) {
 		c.queue = queueFor(len(m.peers))
@@ -97,7 +101,7 @@ func (m *Machine) regroup(feed Feed) {
 			m.close(c)
 		}
 	}
-	spare := slices.DeleteFunc(slices.Clone(m.conns), func(c *conn) bool { return c.role != Bulk || c.peer })
+	spare := slices.DeleteFunc(slices.Clone(m.conns), func(c *conn) bool { return c.role != Bulk || c.peer || c.extra })
 	for i, sources := range stripes {
 		if len(sources) == 0 {
 			continue
@@ -158,7 +162,7 @@ func (m *Machine) checkSilence(c *conn) {
 	case c.role == Lazy || c.stalled:
 	case c.firstAnswer == 0 && silence > dialStallsAfter, c.firstAnswer > 0 && silence > max(stallAfter, c.firstAnswer):
 		c.stalled, c.proved = true, false
-		if c.accepted {
+		if c.accepted && !c.extra {
 			m.orphaned(&m.orphan, c, Frozen)
 		}
 	}
@@ -168,8 +172,9 @@ func (m *Machine) checkSilence(c *conn) {
 // sources that works. It reports whether some stripe has none left.
 func (m *Machine) connect() (unfed *stripe) {
 	for _, node := range m.peers {
-		if m.usable(node) && !slices.ContainsFunc(m.conns, func(c *conn) bool { return c.peer && c.node == node }) {
-			m.open(&conn{role: Bulk, node: node, planned: true, peer: true})
+		for n := m.count(func(c *conn) bool { return c.peer && c.node == node }); n < m.config.Feed.ConnsToPeer() && m.usable(node); n++ {
+			twin := slices.ContainsFunc(m.conns, func(c *conn) bool { return c.peer && c.node == node && !c.twin })
+			m.open(&conn{role: Bulk, node: node, planned: true, peer: true, twin: twin})
 		}
 	}
 	for _, s := range m.stripes {

@@ -117,7 +117,7 @@ func (m *Machine) takeOffer(c *conn, offer Offer) {
 					c.offeredAt[run] = max(m.awake, 1)
 				}
 			}
-		} else if !c.lagging {
+		} else if !c.lagging && !c.twin {
 			m.common[w.Index] |= m.nearby[w.Index] & w.Bits
 			m.nearby[w.Index] |= w.Bits
 		}
@@ -166,7 +166,7 @@ func (m *Machine) recount() {
 			m.asked.Add(a.chunk)
 			c.overtaken = c.overtaken || m.have.Has(a.chunk) && !c.has.Has(a.chunk)
 		}
-		if c.lagging = c.peer && c.limit(m.awake)*peers*lagFactor < sourceRate; c.peer && !c.lagging {
+		if c.lagging = c.peer && c.limit(m.awake)*peers*lagFactor < sourceRate; c.peer && !c.lagging && !c.twin {
 			for i, w := range c.has {
 				m.common[i] |= m.nearby[i] & w
 				m.nearby[i] |= w
@@ -179,7 +179,7 @@ func (m *Machine) recount() {
 	clear(m.claimed)
 	for _, c := range m.claimLog {
 		if c.by.serving() {
-			m.claimed[c.Index] |= c.Bits
+			m.claimed[c.Index] |= c.Bits &^ c.by.has[c.Index]
 		}
 	}
 	m.excusePeers()
@@ -250,6 +250,9 @@ func (m *Machine) refill(c *conn) {
 			spare -= m.askRun(c, open, chunk, spare)
 		}
 		spare = m.hedge(c, wanted, spare)
+	}
+	if m.pace.short && !c.peer {
+		m.bypass(c, spare)
 	}
 	m.askAhead(c)
 }
@@ -347,7 +350,7 @@ func (m *Machine) steal(c *conn, open, wanted Set, since time.Duration) int {
 // hedge asks a parent for what is overdue from the others.
 func (m *Machine) hedge(c *conn, wanted Set, spare int) (left int) {
 	patience := c.patience()
-	if !c.peer { // a second copy from a source is dear
+	if !c.peer && !m.pace.short { // a second copy from a source is dear
 		patience += claimLasts
 	}
 	for _, other := range m.conns {

@@ -61,7 +61,7 @@ func (m *Machine) judgeRate(tick time.Duration) {
 	if elapsed < period {
 		return
 	}
-	if r.slowFor += elapsed; float64(r.received*m.config.ChunkBytes) >= slowRate*elapsed.Seconds() {
+	if r.slowFor += elapsed; float64(r.received*m.config.ChunkBytes) >= slowRate*elapsed.Seconds() || m.config.Feed.Intake > 0 && !m.pace.short {
 		r.slowFor, r.slow = 0, ""
 	}
 	switch stuck := m.awake - r.progressed; {
@@ -88,8 +88,8 @@ func (m *Machine) judgeRate(tick time.Duration) {
 	r.periodAt, r.received, r.busy = m.awake, 0, 0
 }
 
-func (c *conn) found() bool   { return !c.planned && c.accepted }
-func (c *conn) probing() bool { return !c.planned && !c.accepted }
+func (c *conn) found() bool   { return !c.planned && !c.extra && c.accepted }
+func (c *conn) probing() bool { return !c.planned && !c.extra && !c.accepted }
 
 func (m *Machine) count(match func(*conn) bool) (n int) {
 	for _, c := range m.conns {

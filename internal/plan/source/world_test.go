@@ -156,7 +156,7 @@ func (w *world) carry(c *wire) {
 				n.have.Add(l.chunk)
 				n.from[c.Node]++
 				n.arrivals = append(n.arrivals, l.chunk)
-				n.machine.Received(w.now, c.Conn, l.chunk)
+				n.machine.Received(w.now, c.Conn, l.chunk, testChunkBytes)
 			}
 		}
 	}

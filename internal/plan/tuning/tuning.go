@@ -92,6 +92,8 @@ const (
 	// LeastStreamBytes is what each of those must have to carry. With less, much of the image would be
 	// asked for in the first windows, before the peers had heard each other's claims.
 	LeastStreamBytes = 8 << 20
+	// Spares is how many further sources a site's copies may choose from.
+	Spares = 12
 	// Few is the length of the lists of nodes that a site offers the lead.
 	Few = 4
 

@@ -1,0 +1,45 @@
+package fleet
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// planSpares names nodes of other sites that a site's copies may turn to if they fall behind. A list only grows while
+// its site receives, since each change is sent to all its joiners. Sites begin at different places, which spreads the load.
+func (c *census) planSpares(byName map[string]*counted) {
+	var senders []*counted
+	for _, s := range c.counted {
+		if byName[s.name] != nil && len(s.Arriving)+len(s.Holders) > 0 {
+			senders = append(senders, s)
+		}
+	}
+	lists := map[string][]string{}
+	for _, s := range senders {
+		if len(s.Arriving) == 0 || len(senders) == 1 {
+			continue
+		}
+		list, each := slices.Clip(c.spares[s.name]), (tuning.Spares+len(senders)-2)/(len(senders)-1)
+		first := int(crc32.ChecksumIEEE([]byte(s.name)) % uint32(len(senders)))
+		for i := 0; i < len(senders) && len(list) < tuning.Spares; i++ {
+			from := senders[(first+i)%len(senders)]
+			if from == s || c.Map.distances[s.index][from.index] >= tuning.CutOff {
+				continue
+			}
+			nodes := from.Arriving // while there are any, the holders' links are taken
+			if len(nodes) == 0 {
+				nodes = from.Holders
+			}
+			named := len(slices.DeleteFunc(slices.Clone(list), func(node string) bool { return c.Fleet.SiteOf(node) != from.name }))
+			for _, node := range nodes {
+				if named < each && len(list) < tuning.Spares && !slices.Contains(list, node) {
+					list, named = append(list, node), named+1
+				}
+			}
+		}
+		lists[s.name], s.plan.Spares = list, list
+	}
+	c.spares = lists
+}
