@@ -26,7 +26,7 @@ func FirstCopy(node, site string, events []LoggedEvent, zero time.Time, end time
 			h = &Holder{Node: node, Site: site, Parent: e.Parent, Mode: e.Mode, StartS: Seconds(at)}
 		case h == nil, h.WholeS != 0 && e.Kind != event.InstanceReady:
 		case e.Kind == event.FetchDone:
-			h.Parent, h.Mode, h.WholeS, h.Fed = e.Parent, e.Mode, Seconds(at), e.Fed
+			h.Parent, h.Mode, h.WholeS, h.Fed = e.Parent, e.Mode, Seconds(at), e.Reason
 		case e.Kind != event.Placed: // those are about other nodes
 			h.Note(e.Kind, at)
 		}

@@ -215,7 +215,7 @@ func (img *image) progressed() {
 	if img.purpose.Awaited() && img.pins == 0 {
 		img.awaitedUntil = n.now + firstCloneWait
 	}
-	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began, Fed: fed}
+	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began, Reason: fed}
 	most := 0.0
 	for from, bytes := range img.received {
 		if slices.Contains(img.feed.Peers, from.name) {

@@ -220,7 +220,7 @@ func (w *world) tree(f *function) []report.Holder {
 		case e.Kind == event.FetchStarted:
 			h.Parent, h.Mode, h.StartS, holds[i] = e.Parent, e.Mode, report.Seconds(at), true
 		case e.Kind == event.FetchDone:
-			h.Parent, h.Mode, h.WholeS, h.Fed, settled[i] = e.Parent, e.Mode, report.Seconds(at), e.Fed, true
+			h.Parent, h.Mode, h.WholeS, h.Fed, settled[i] = e.Parent, e.Mode, report.Seconds(at), e.Reason, true
 		}
 	}
 	var tree []report.Holder

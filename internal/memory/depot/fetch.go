@@ -225,10 +225,10 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	d.mu.Lock()
 	done.Parent = topSender(before, after, e.feed.Peers)
 	if done.Mode = mode(e.lazy); e.fetch != nil {
-		done.Fed = e.fetch.Account()
+		done.Reason = e.fetch.Account()
 	}
 	if e.lazy && e.fetch != nil {
-		done.Reason = fmt.Sprint("a fault took ", e.fetch.FaultTime().Round(time.Millisecond/10))
+		done.Reason += fmt.Sprint("; a fault took ", e.fetch.FaultTime().Round(time.Millisecond/10))
 	}
 	if e.ahead = e.standby; !e.slowed {
 		e.took = done.Took

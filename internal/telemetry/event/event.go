@@ -17,7 +17,7 @@ const (
 	Connected    Kind = "connected"     // a copy's first parent accepted it: Parent
 	FirstByte    Kind = "first-byte"    // its first chunk came: Parent
 	WorkingSet   Kind = "working-set"   // so much of it is here that a lazy clone would answer in time: Reason
-	FetchDone    Kind = "fetch-done"    // Mode, Parent (which sent the most), Took, Fed
+	FetchDone    Kind = "fetch-done"    // Mode, Parent (which sent the most), Took, Reason (who fed it, and what it waited for)
 	Orphaned     Kind = "orphaned"      // Parent died, froze or crawled
 	Rescued      Kind = "rescued"       // Parent is the new source; Took counts from the old one's last sign of life
 	ImageLost    Kind = "image-lost"    // no holder was reachable; its clones are killed
@@ -73,7 +73,6 @@ type Event struct {
 	Took      time.Duration `json:"took_ns,omitempty"`
 	Predicted time.Duration `json:"predicted_ns,omitempty"`
 	Reason    string        `json:"reason,omitempty"`
-	Fed       string        `json:"fed,omitempty"` // who fed a copy, and what it waited for
 	Why       *Why          `json:"why,omitempty"`
 }
 
