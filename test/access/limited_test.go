@@ -84,7 +84,9 @@ func TestLimitedTokenSeesAndReachesNothingOfOtherFunctions(t *testing.T) {
 		}
 	}
 
-	refused, _ := clustertest.Get(t, cluster.Nodes[0].GatewayURL()+"/function/theirs/no-such-page")
+	refused, err := http.Post(cluster.Nodes[0].GatewayURL()+"/function/theirs/", "application/json", strings.NewReader("{no order"))
+	must(t, err)
+	refused.Body.Close()
 	id := refused.Header.Get("Forktree-Request-Id")
 	if out := root.run("request", id); !strings.Contains(out, "theirs") {
 		t.Errorf("the request that got %s is:\n%s", refused.Status, out)
