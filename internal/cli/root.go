@@ -78,7 +78,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`
 		listCommand(), describeCommand(), logsCommand(), eventsCommand(), secretCommand(), deleteCommand(),
 		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
 		treeCommand(), explainCommand(), reportCommand(), requestCommand(), statusCommand(), dashboardCommand(),
-		node, tokenCommand(), auditCommand(), loginCommand(), doctorCommand(), schemaCommand(), versionCommand(),
+		node, tokenCommand(), auditCommand(), backupCommand(), restoreCommand(), loginCommand(), doctorCommand(), schemaCommand(), versionCommand(),
 	)
 	return root
 }

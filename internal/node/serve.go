@@ -44,7 +44,8 @@ func (n *node) serve(stop context.Context) error {
 	defer n.recordLosses(ctx, record)()
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events, History: &n.past,
-		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain, Calls: n.calls,
+		Output: &n.output, Sealer: identity.NewSealer(n.Token), BackupKey: identity.BackupKey(n.Token),
+		Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain, Calls: n.calls,
 		Direct:     directPort{n, publisher},
 		Rehearsals: api.Rehearsals{Passes: n.passes(), Read: n.readForRehearsal},
 		Publisher:  publisher, Peers: n.peers, Metrics: scrape, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),

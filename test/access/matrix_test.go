@@ -64,6 +64,10 @@ var expected = map[string]expectation{
 	"AccessService.Tokens":         {"admin", false, `{}`},
 	"AccessService.Audit":          {"admin", true, ofFunction},
 
+	"BackupService.Backup":  {"admin", false, `{}`},
+	"BackupService.Restore": {"owner", false, `{}`},
+	"POST /archives":        {"owner", false, "text"},
+
 	"RehearsalService.BeginRehearsal": {"deployer", true, ofFunction},
 	"RehearsalService.WatchRehearsal": {"deployer", true, ofFunction},
 	"RehearsalPeerService.Generate":   {"node", false, `{}`},

@@ -47,6 +47,9 @@ func (c *Cluster) JoinToken() string { return c.joinToken }
 // StorageKey opens the nodes' stored copies.
 func (c *Cluster) StorageKey() [32]byte { return identity.StorageKey(c.joinToken) }
 
+// TokenFile holds the join token.
+func (c *Cluster) TokenFile() string { return c.path(tokenFile) }
+
 // APIToken opens the control API.
 func (c *Cluster) APIToken() string { return identity.APIToken(c.joinToken) }
 

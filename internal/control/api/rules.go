@@ -86,6 +86,11 @@ var rules = map[string]rule{
 	apiv1.FleetServiceRemoveNodeProcedure:      {role: access.Admin, change: "node remove"},
 	apiv1.NodeServiceFitProcedure:              {role: access.Admin},
 
+	// Whoever chooses an archive's key can forge its snapshots.
+	apiv1.BackupServiceBackupProcedure:  {role: access.Admin, change: "backup"},
+	apiv1.BackupServiceRestoreProcedure: {role: access.Owner, change: "restore"},
+	"POST " + apiv1.ArchivePath:         {role: access.Owner, change: "restore", onlyRefusals: true},
+
 	// A goroutine's stack shows its arguments, which may be keys.
 	"/debug/pprof/":        {role: access.Owner},
 	"/debug/pprof/profile": {role: access.Owner},

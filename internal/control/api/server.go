@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/control/access"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/control/audit"
+	"github.com/forktree/forktree/internal/control/backup"
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/control/losses"
 	"github.com/forktree/forktree/internal/control/publish"
@@ -54,6 +55,7 @@ type Config struct {
 	Requests   *requestlog.Log
 	Output     *output.Log
 	Sealer     identity.Sealer
+	BackupKey  backup.Key
 	Publisher  *publish.Publisher
 	Peers      *Peers
 	Metrics    http.Handler
@@ -86,6 +88,7 @@ type Server struct {
 	polls   *rate.Limiter // see awaitPoll
 	digest  digest
 
+	archives   archives
 	generators rehearsal.Generators
 
 	stopping, finishing atomic.Bool  // see AnnounceStop and FinishCalls
@@ -99,6 +102,7 @@ func NewServer(config Config) *Server {
 		deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts),
 		directs: make(turnstile, maxDirectRequests), reports: make(turnstile, maxReports), polls: rate.NewLimiter(polledNodes, pollBurst),
 	}
+	s.archives.server, s.archives.underWay = s, make(turnstile, maxArchives)
 	s.guard.named, s.guard.refused = s.keyring, s.recordStrangers()
 	s.audit = audit.NewLog(audit.Config{
 		Store: config.Catalog.AppendAudit, Share: s.shareEntries,
@@ -137,6 +141,8 @@ func (s *Server) privateRoutes(maxCodeBytes int) *router {
 	private.Handle(apiv1.NewRehearsalServiceHandler(s, handling(min(maxCodeBytes, maxPlanBytes))))
 	private.Handle(apiv1.NewReportServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
+	private.Handle(apiv1.NewBackupServiceHandler(&s.archives, handling(maxRequestBytes)))
+	private.Handle("POST "+apiv1.ArchivePath, &s.archives)
 	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
 	private.HandleFunc("POST "+apiv1.InvokePath+"{function}", s.invoke)
 	private.HandleFunc(directPattern, s.direct)

@@ -33,6 +33,7 @@ import (
 //	vouches/<node>                 the last term of a lone voter that the node has checked
 //	vouched                        the last one that enough nodes have
 //	doubt                          see voter.DoubtKey
+//	restore                        see restoreKey
 //	join-token                     its fingerprint, in an external etcd
 //	rights/<node>/<function>/<id>  the parcel's count
 //	rights/<node>/holder           the one process that may write as <node>

@@ -21,11 +21,11 @@ func (p *Publisher) purge(ctx context.Context) error {
 		return err
 	}
 	inUse := referred(maps.Values(view.Functions))
-	files = slices.DeleteFunc(files, func(id snapshot.ID) bool { return inUse[id] })
+	files = slices.DeleteFunc(files, func(id snapshot.ID) bool { return inUse[id] || p.shelf.pinned(id) })
 	p.noteOwners(files)
 	files = slices.DeleteFunc(files, func(id snapshot.ID) bool { return !wasDeleted(view, id) && !wasDeleted(view, p.owners[id]) })
 	return p.removeFenced(ctx, files, func(inUse map[snapshot.ID]bool) []snapshot.ID {
-		return slices.DeleteFunc(slices.Clone(files), func(id snapshot.ID) bool { return inUse[id] })
+		return slices.DeleteFunc(slices.Clone(files), func(id snapshot.ID) bool { return inUse[id] || p.shelf.pinned(id) })
 	})
 }
 

@@ -167,6 +167,12 @@ func (s *shelf) pin(id snapshot.ID) (unpin func()) {
 	}
 }
 
+func (s *shelf) pinned(id snapshot.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pins[id] > 0
+}
+
 // unwanted returns the copies that have not been wanted for longer than grace.
 // Those that are referred to or pinned count as wanted now.
 func (s *shelf) unwanted(referred map[snapshot.ID]bool, grace time.Duration) (ids []snapshot.ID) {

@@ -126,25 +126,13 @@ const replicaStreams = 4
 // a damaged copy, then from the given nodes, and then from any holder.
 func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []string) error {
 	defer cores.Hold()()
-	fetch := func(ctx context.Context, sink link.Sink) error {
-		if sink.Bitmap().Count() == m.Chunks() {
-			return nil
-		}
-		if err := d.client.NewFetch(m, source.Feed{Stripes: slices.Repeat([][]string{from}, replicaStreams)}, sink).Run(ctx); err != nil {
-			return fmt.Errorf("copying snapshot %s: %w", m.ID().Short(), err)
-		}
-		return nil
-	}
+	fetch := func(ctx context.Context, sink link.Sink) error { return d.fetchRest(ctx, m, from, sink) }
 	dispensable := func(ctx context.Context) bool {
 		return !d.surveyDamage(ctx, m.ID()) || fetch(ctx, d.newTally(m)) == nil
 	}
 	return d.write(ctx, m, dispensable, func(ctx context.Context, w *snapshot.Writer) error {
-		if img, release, ok := d.Acquire(m.ID()); ok {
-			err := copyImage(ctx, w, img)
-			release()
-			if err != nil {
-				return err
-			}
+		if err := d.copyOwnImage(ctx, m, w); err != nil {
+			return err
 		}
 		if w.Bitmap().Count() < m.Chunks() && d.surveyDamage(ctx, m.ID()) {
 			if err := d.salvage(ctx, m, w, fetch); err != nil {
@@ -156,6 +144,26 @@ func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []strin
 		}
 		return fetch(ctx, w)
 	})
+}
+
+func (d *Depot) fetchRest(ctx context.Context, m snapshot.Manifest, from []string, sink link.Sink) error {
+	if sink.Bitmap().Count() == m.Chunks() {
+		return nil
+	}
+	if err := d.client.NewFetch(m, source.Feed{Stripes: slices.Repeat([][]string{from}, replicaStreams)}, sink).Run(ctx); err != nil {
+		return fmt.Errorf("copying snapshot %s: %w", m.ID().Short(), err)
+	}
+	return nil
+}
+
+// copyOwnImage is copyImage for the node's image, if it has one.
+func (d *Depot) copyOwnImage(ctx context.Context, m snapshot.Manifest, w link.Sink) error {
+	img, release, ok := d.Acquire(m.ID())
+	if !ok {
+		return nil
+	}
+	defer release()
+	return copyImage(ctx, w, img)
 }
 
 // copyImage writes the chunks that an image has, verifying each once more.

@@ -356,6 +356,13 @@ func (w *Writer) Bitmap() Bitmap {
 	return append(Bitmap(nil), w.have...)
 }
 
+// Whole reports whether every chunk is written.
+func (w *Writer) Whole() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.count == w.manifest.Chunks()
+}
+
 // Commit makes the copy durable under its name, in place of any older one.
 func (w *Writer) Commit() error {
 	w.mu.Lock()

@@ -57,3 +57,6 @@ func CookieSecrets(joinToken, formerToken string) [][]byte {
 func StorageKey(joinToken string) [32]byte {
 	return [32]byte(derive(joinToken, "stored snapshots", 32))
 }
+
+// BackupKey returns the key of a cluster's archives.
+func BackupKey(joinToken string) [32]byte { return [32]byte(derive(joinToken, "backups", 32)) }

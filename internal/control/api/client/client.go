@@ -98,7 +98,7 @@ func (c *Client) publish(ctx context.Context, progress func(step string, done, t
 		if err := stream.Err(); err != nil {
 			return nil, err
 		}
-		return nil, errors.New("the answer ended early")
+		return nil, errEndedEarly
 	})
 	if errors.Is(err, errNodeLost) {
 		err = fmt.Errorf("%w; the new snapshot may or may not have been published; "+

@@ -22,19 +22,24 @@ const maxInlineBytes = 32 << 20
 func (n *Node) upload(ctx context.Context, artifact []byte, progress func(step string, done, total int64)) (string, error) {
 	body := &uploadBody{rest: bytes.NewReader(artifact), progress: progress}
 	defer body.Close()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(n.URL, "/")+apiv1.UploadPath, body)
+	return n.post(ctx, apiv1.UploadPath, body, int64(len(artifact)), http.Header{}, "uploading")
+}
+
+// post returns the node's short answer. Its refusal is worded after the preface. A size of -1 is unknown.
+func (n *Node) post(ctx context.Context, path string, body io.Reader, size int64, header http.Header, preface string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(n.URL, "/")+path, body)
 	if err != nil {
 		return "", err
 	}
-	request.ContentLength = int64(len(artifact))
+	request.ContentLength, request.Header = size, header
 	response, err := n.http.Do(request)
 	if err != nil {
 		return "", err
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+	answer, err := io.ReadAll(io.LimitReader(response.Body, 4<<10))
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = connect.NewWireError(connect.CodeFailedPrecondition, errors.New("uploading: "+strings.TrimSpace(string(answer))))
+		err = connect.NewWireError(connect.CodeFailedPrecondition, errors.New(preface+": "+strings.TrimSpace(string(answer))))
 	}
 	return string(answer), err
 }
