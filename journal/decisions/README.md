@@ -68,6 +68,7 @@ Read these first, in this order.
 - [draining](draining.md): others start before a node stops
 - [kubernetes](kubernetes.md): a chart, the least privileges, and nodes that leave for good
 - [deleting](deleting.md): removing a function without breaking its quota
+- [archives](archives.md): a backup in one command, that locks nothing
 - [identity](identity.md): mutual TLS from one token, with no issuer
 
 ## What measuring changed
