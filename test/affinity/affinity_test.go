@@ -133,6 +133,7 @@ func TestBuyerWaitsForTheInstanceAndMovesOnlyIfThatIsTooLate(t *testing.T) {
 
 func TestNewBuyersGoToNewInstancesAndAScaleInSparesTheBound(t *testing.T) {
 	fn, artifact := processtest.Cart(t, "node")
+	fn.Idle = 2 * time.Second
 	cluster := clustertest.Start(t, local.Config{Sites: []int{3}})
 	clustertest.Deploy(t, cluster, fn, artifact)
 	scale(t, cluster, 3, "s0-n0", "s0-n1", "s0-n2")

@@ -41,10 +41,66 @@ func (v *visits) add(now time.Duration) { *v = visits{v.recent(now) + 1, now} }
 type buyers struct {
 	newcomers, returns visits
 	awaiting           int // requests in the queue that are for this instance alone
+	// A surplus instance takes no new buyers, and stays for those that it has.
+	surplus   bool
+	surplusAt time.Duration
 }
 
 func (b *buyers) all(now time.Duration) float64 {
 	return b.newcomers.recent(now) + b.returns.recent(now)
+}
+
+// graceIdles bounds how long a surplus instance stays for its buyers, in multiples of the function's idle.
+const graceIdles = 10
+
+// expectsBuyers reports whether a buyer has been here within idle, and may still count on the instance.
+func (p *Pool) expectsBuyers(in *Instance, now time.Duration) bool {
+	if p.source == nil || in.newcomers.count+in.returns.count == 0 || p.isOutdated(in) {
+		return false
+	}
+	return now-max(in.newcomers.at, in.returns.at) < p.source.Idle && (!in.surplus || now-in.surplusAt < graceIdles*p.source.Idle)
+}
+
+// A staying is what withBuyers last found, and when.
+type staying struct {
+	affine            bool // the pool has had a buyer with affinity
+	want, ready, kept int
+	at                time.Duration
+}
+
+// withBuyers adds to the instances that are wanted those that stay for their buyers, as far as rights and room allow.
+// A pool's size changes many times in one purchase, so to prefer the unbound is not enough.
+func (p *Pool) withBuyers(want int) int {
+	s := &p.staying
+	if !s.affine {
+		return want
+	}
+	if now := p.host.Now(); s.want != want || s.ready != p.ready || now-s.at > 10*lookAgain {
+		*s = staying{true, want, p.ready, p.markSurplus(want, now), now}
+	}
+	return max(want, min(want+s.kept, p.ready, p.room.Limit(p.Purse.Usable())))
+}
+
+// markSurplus marks the instances with the fewest buyers, and returns how many of them expect some.
+func (p *Pool) markSurplus(want int, now time.Duration) (expecting int) {
+	ready := slices.DeleteFunc(slices.Clone(p.all), func(in *Instance) bool { return !in.Ready || p.isOutdated(in) })
+	slices.SortStableFunc(ready, func(a, b *Instance) int { return p.byFewestBuyers(b, a) })
+	for i, in := range ready {
+		if !in.surplus {
+			in.surplusAt = now
+		}
+		if in.surplus = i >= want; in.surplus && p.expectsBuyers(in, now) {
+			expecting++
+		}
+	}
+	return expecting
+}
+
+// sparedNewBuyers reports whether an instance is surplus, and another could take them in its place.
+func (p *Pool) sparedNewBuyers(in *Instance) bool {
+	return in.surplus && slices.ContainsFunc(p.all, func(other *Instance) bool {
+		return !other.surplus && other.InService() && other.workers == WorkerFree && other.Snapshot == in.Snapshot
+	})
 }
 
 // byFewestBuyers is the order in which a scale-in takes instances, as far as their buyers go.
@@ -53,6 +109,12 @@ func (p *Pool) byFewestBuyers(a, b *Instance) int {
 		return 0
 	}
 	now := p.host.Now()
+	if expects := p.expectsBuyers(a, now); expects != p.expectsBuyers(b, now) {
+		if expects {
+			return 1
+		}
+		return -1
+	}
 	return cmp.Or(cmp.Compare(a.returns.recent(now), b.returns.recent(now)), cmp.Compare(a.newcomers.recent(now), b.newcomers.recent(now)))
 }
 
@@ -135,7 +197,7 @@ func (p *Pool) idleFor(b *route.Bond) int {
 	}
 	best, now := -1, p.host.Now()
 	for i, in := range p.idle {
-		if !b.Admits(in.Name, in.Snapshot) || !b.Tied() && p.isCanary(in) != ofCanary {
+		if !b.Admits(in.Name, in.Snapshot) || !b.Tied() && p.isCanary(in) != ofCanary || b.Instance == "" && p.sparedNewBuyers(in) {
 			continue
 		}
 		if best < 0 {
@@ -160,6 +222,7 @@ func (p *Pool) TakeIdleFor(b *route.Bond) *Instance {
 		in.returns.add(p.host.Now())
 	default:
 		in.newcomers.add(p.host.Now())
+		p.staying.affine = true
 	}
 	return in
 }

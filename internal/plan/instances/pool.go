@@ -39,13 +39,13 @@ type Host interface {
 
 // A Source is a published snapshot that the node can fork from.
 type Source struct {
-	Snapshot      string
-	Whole, OnDisk bool
-	Lanes         int
-	Concurrency   float64 // how many of those a clone really works on at once; 0 if that is not known
-	Deadline      time.Duration
-	Stall         time.Duration // see pool.Sizer
-	CostlyForks   bool
+	Snapshot       string
+	Whole, OnDisk  bool
+	Lanes          int
+	Concurrency    float64 // how many of those a clone really works on at once; 0 if that is not known
+	Deadline, Idle time.Duration
+	Stall          time.Duration // see pool.Sizer
+	CostlyForks    bool
 	// Cold says that instances are replicas. StartTime is then what one took at the deploy, or 0.
 	Cold      bool
 	StartTime time.Duration
@@ -98,6 +98,8 @@ type Pool struct {
 	calmAt  time.Duration // when a request last had no wait here, or found no instance
 
 	rankedUntil time.Duration // until when requests are expected to pass others in the queue
+
+	staying staying
 
 	turns    pool.Turns // between the two revisions of a split
 	remixer  pool.Remixer
@@ -222,7 +224,7 @@ func (p *Pool) Reconcile() {
 	defer p.host.TendSpare()
 	defer p.serveQueue()
 	p.superviseStarts()
-	want := p.Sizer.Want(p.host.Now(), p.State())
+	want := p.withBuyers(p.Sizer.Want(p.host.Now(), p.State()))
 	defer p.hurryStreams(want)
 	defer p.yieldStreams()
 	p.setAlarm()

@@ -77,7 +77,8 @@ func (s *Source) describe() *instances.Source {
 	}
 	return &instances.Source{
 		Snapshot: s.Snapshot.String(), Whole: s.Whole, OnDisk: s.Load != nil, Lanes: s.Function.Lanes(), Concurrency: s.Concurrency,
-		Deadline: s.Function.Deadline, Stall: s.Stall, CostlyForks: s.CostlyForks, Cold: s.Cold, StartTime: s.StartTime, Handle: s,
+		Deadline: s.Function.Deadline, Idle: s.Function.Idle, Stall: s.Stall,
+		CostlyForks: s.CostlyForks, Cold: s.Cold, StartTime: s.StartTime, Handle: s,
 	}
 }
 
