@@ -176,7 +176,8 @@ func (p *Pool) ProspectWithin(b *route.Bond, client fair.Client, rank chain.Rank
 	case !p.Honours(b):
 		return o.Lacking()
 	case b.Instance == "":
-		state := p.stateFor(rank)
+		_, passed := p.placeFor(rank)
+		state := p.State().Passing(max(passed, p.queue.Len()-p.tied))
 		if state.Idle = 0; p.idleFor(b) >= 0 && !p.windowFull() {
 			state.Idle = 1
 		}
@@ -232,6 +233,9 @@ func (p *Pool) countBond(w *Waiter, step int) {
 	if w.Bond == nil {
 		return
 	}
+	if w.Bond.Tied() {
+		p.tied += step
+	}
 	if p.bonds += step; step > 0 && w.Bond.Instance != "" {
 		w.only = p.named(w.Bond.Instance)
 	}
@@ -240,16 +244,25 @@ func (p *Pool) countBond(w *Waiter, step int) {
 	}
 }
 
-// serveBonds is serveQueue while any request in the queue has a bond.
+// serveBonds is serveQueue while any request in the queue has a bond. Within a rank, those that are tied go before new buyers, who can go elsewhere.
 func (p *Pool) serveBonds() {
-	for e := p.queue.Front(); e != nil && len(p.idle) > 0 && p.mayKeepAll() && !p.windowFull(); {
+	if rank := p.queue.Front().Value.(*Waiter).Rank; p.tied > 0 {
+		p.serveThose(func(w *Waiter) bool { return w.Rank == rank && w.Bond.Tied() })
+	}
+	p.serveThose(func(*Waiter) bool { return true })
+}
+
+func (p *Pool) serveThose(chosen func(*Waiter) bool) {
+	serves := func() bool { return len(p.idle) > 0 && p.mayKeepAll() && !p.windowFull() }
+	for e, goesOn := p.queue.Front(), serves(); e != nil && goesOn; {
 		w := e.Value.(*Waiter)
-		if e = e.Next(); w.only != nil && w.only.Busy >= w.only.Lanes {
+		if e = e.Next(); w.only != nil && w.only.Busy >= w.only.Lanes || !chosen(w) {
 			continue
 		}
 		if in := p.TakeIdleFor(w.Bond); in != nil {
 			p.Dequeue(w)
 			w.Request.Grant(in)
+			goesOn = serves()
 		}
 	}
 }

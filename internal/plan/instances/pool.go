@@ -88,14 +88,14 @@ type Pool struct {
 	backoff, forkAt time.Duration
 	canaryAt        time.Duration // a canary that fails to start holds back only itself
 
-	queue   list.List // of *Waiter
-	bonds   int       // those in the queue that have one
-	lined   int       // requests that wait at a busy instance
-	running []running // oldest first
-	shares  fair.Shares
-	flow    pool.FlowMeter
-	alarmed bool
-	calmAt  time.Duration // when a request last had no wait here, or found no instance
+	queue       list.List // of *Waiter
+	bonds, tied int       // those in the queue that have one, and of those the ones that are route.Bond.Tied
+	lined       int       // requests that wait at a busy instance
+	running     []running // oldest first
+	shares      fair.Shares
+	flow        pool.FlowMeter
+	alarmed     bool
+	calmAt      time.Duration // when a request last had no wait here, or found no instance
 
 	rankedUntil time.Duration // until when requests are expected to pass others in the queue
 

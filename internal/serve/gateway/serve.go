@@ -24,6 +24,9 @@ func (f *Function) place(
 	worst, client := overloaded, clientOf(request.Head)
 	var failed dispatch.Answer
 	terms, rank := calls.TermsOf(ctx)
+	if request.Bond != nil { // it gives way for this placing only, and a waiting room may ask for another
+		request.Bond = new(*request.Bond)
+	}
 	attempts := route.Attempts{Origin: origin, Repeatable: repeatable, Rank: rank, Sooner: terms.Sooner, Bond: request.Bond}
 	if len(f.spec.Load().Calls) > 0 {
 		ctx = calls.WithDue(ctx, due.Add(-terms.Sooner))
