@@ -42,6 +42,7 @@ scale request, every_site or a function's requests have gone short for about 25 
 		} else {
 			printNodes(cmd.OutOrStdout(), status)
 			printFunctions(cmd.OutOrStdout(), status)
+			printWaitingRooms(cmd.OutOrStdout(), status)
 			printReadiness(cmd.OutOrStdout(), status)
 			printTroubles(cmd.OutOrStdout(), status)
 			printSplits(cmd.OutOrStdout(), status)
@@ -146,6 +147,30 @@ func printFunctions(w io.Writer, status *apiv1.StatusResponse) {
 			fmt.Fprint(table, describeSetting(spec, fn.Declared, key), "\t")
 		}
 		fmt.Fprintf(table, "%d\t%d\t%s\n", inMemory[fn.Snapshot], cached[fn.Snapshot], strings.Join(fn.StoredOn, ", "))
+	}
+}
+
+// printWaitingRooms goes by the node that knows of the longest queue.
+func printWaitingRooms(w io.Writer, status *apiv1.StatusResponse) {
+	heading := "\nWaiting rooms:\n"
+	for _, fn := range status.Functions {
+		var room *apiv1.WaitingRoom
+		for _, node := range status.Nodes {
+			if heard := node.Functions[fn.Name].GetWaitingRoom(); room == nil || heard.GetWaiting() > room.Waiting {
+				room = heard
+			}
+		}
+		if room == nil {
+			continue
+		}
+		fmt.Fprintf(w, "%s  %s: %d wait, %d are in, and %.0f a minute are admitted.", heading, fn.Name, room.Waiting, room.Active, 60*room.AdmittedPerSecond)
+		if opens := specOf(fn).WaitingRoom.Opens; time.Now().Before(opens) {
+			fmt.Fprintf(w, " It opens at %s.", opens.Local().Format(time.RFC3339))
+		} else if room.WaitSeconds > 0 {
+			fmt.Fprintf(w, " A newcomer waits about %v.", time.Duration(room.WaitSeconds)*time.Second)
+		}
+		fmt.Fprintln(w)
+		heading = ""
 	}
 }
 

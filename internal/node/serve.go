@@ -157,7 +157,7 @@ func (n *node) State(function string) api.NodeState {
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
 			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure, Held: hold.Instances, HoldOrder: hold.Order,
-			Readiness: f.readiness(), Unmet: unmet, Heard: heard, Serves: f.mayServe(),
+			Readiness: f.readiness(), Unmet: unmet, Heard: heard, Serves: f.mayServe(), Room: f.front.Room(),
 		}
 	}
 	return state

@@ -25,8 +25,10 @@ func (p roomPort) Tell(link room.Link) (words []room.Word) {
 // survey tells a room what the node knows of its function, and of those that the function calls.
 func (p roomPort) survey(w *gateway.WaitingRoom, f *function) {
 	var capacity float64
-	if outlook := f.rules.Outlook(); outlook.Service > 0 {
-		capacity = float64(min(f.record.Spec.Quota, outlook.FleetRoom)) / outlook.Service.Seconds()
+	outlook := f.rules.Outlook()
+	most := min(f.record.Spec.Quota, outlook.FleetRoom)
+	if outlook.Service > 0 {
+		capacity = float64(most) / outlook.Service.Seconds()
 	}
 	var callees []gateway.Callee
 	for reached, at := []*function{f}, 0; at < len(reached); at++ {
@@ -37,7 +39,7 @@ func (p roomPort) survey(w *gateway.WaitingRoom, f *function) {
 			}
 		}
 	}
-	w.Survey(p.fleet.Size(), capacity, callees)
+	w.Survey(p.fleet.Size(), capacity, outlook.Running() >= max(1, most), callees)
 }
 
 func (p roomPort) Hear(from string, link room.Link, words []room.Word) {

@@ -7,6 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/readiness"
+	"github.com/forktree/forktree/internal/plan/room"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 )
 
@@ -59,6 +60,7 @@ type FunctionState struct {
 	LastFailure    string // of the last fork, if it failed
 	Readiness      readiness.Node
 	Unmet          plan.Unmet
+	Room           room.Outlook
 	// Heard is the catalog.Function.Written of the record that the node goes by, and
 	// Serves the snapshots that may yet be given a request.
 	Heard  int64

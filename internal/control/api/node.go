@@ -67,6 +67,11 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		for _, id := range f.Serves {
 			status.Functions[name].Serves = append(status.Functions[name].Serves, id.String())
 		}
+		if r := f.Room; r.On {
+			status.Functions[name].WaitingRoom = &apiv1.WaitingRoom{
+				Closed: r.Closed, Waiting: int64(r.Waiting), Active: int64(r.Active), WaitSeconds: r.Wait.Seconds(), AdmittedPerSecond: r.Rate,
+			}
+		}
 		if f.Ceiling != nil {
 			status.Functions[name].Ceiling = new(int32(*f.Ceiling))
 		}

@@ -19,8 +19,8 @@ const (
 	knockInterval, knockBurst = 500 * time.Millisecond, 2
 	// A badge may go to a new address once in moveInterval, after moveBurst. A node sees to that at once, and the lead for all nodes.
 	moveInterval, moveBurst = time.Minute, 3
-	// numberLag is about how old the count of numbers is when it reaches a node.
-	numberLag = 200 * time.Millisecond
+	// numberLag is about how old the count of numbers is when it reaches a node, at the least.
+	numberLag = 100 * time.Millisecond
 )
 
 // A door is what a node keeps for the requests that come to it. None of it grows with the number of buyers.
@@ -35,8 +35,8 @@ type door struct {
 	share, tokens float64
 	tokensAt      time.Duration
 
-	passes                            expiries
-	requests, knocks, moves, renewals fair.Limiter
+	passes                                        expiries
+	requests, knocks, admissions, moves, renewals fair.Limiter
 }
 
 // An Action is what to do with a request.
@@ -44,7 +44,7 @@ type Action uint8
 
 const (
 	Wait   Action = iota // answer that the buyer must wait
-	Knock                // try the request as any other. Then call Admit if it may have run, and otherwise TurnAway
+	Knock                // try the request as any other. Then call Admit if it is answered, or Unused
 	Enter                // the buyer is in. If the request is refused, call Hold and try it again
 	Refuse               // its pass is being used by more than one buyer could
 )
@@ -152,6 +152,7 @@ func (r *Room) enter(now time.Duration, b *Badge, renew bool) Verdict {
 	if r.state.Closed && !within(&d.requests, now, b.Buyer, passInterval, passBurst) {
 		return Verdict{Action: Refuse}
 	}
+	r.own().Served++
 	// A page's requests come together, and each would count the buyer anew.
 	if renew || r.epoch+now >= b.Given+r.passRenewal() && within(&d.renewals, now, b.Buyer, r.passRenewal()/2, 1) {
 		r.countPass(now, b, -1)
@@ -175,12 +176,20 @@ func (r *Room) Admit(now time.Duration, b *Badge) (waited time.Duration) {
 		r.own().Returned++
 		waited = max(0, at-b.Since)
 	}
+	again := b.Kind == Place && !within(&r.door.admissions, now, b.Buyer, r.rules.Idle, 1) // or one place could fill the room
 	*b = Badge{Kind: Pass, Buyer: b.Buyer, Homes: b.Homes, Since: max(at, r.rules.Opens), Given: at}
-	r.countPass(now, b, 1)
+	if again {
+		r.Unused()
+	} else {
+		r.countPass(now, b, 1)
+	}
 	return waited
 }
 
-// TurnAway follows a Knock that was refused.
+// Unused follows a Knock whose request has not run, and leaves its turn under a cap to another.
+func (r *Room) Unused() { r.door.tokens++ }
+
+// TurnAway follows Unused, if the request was refused for want of an instance.
 func (r *Room) TurnAway(now time.Duration, b *Badge) Verdict {
 	if b.Kind == Place {
 		r.own().Bounced++

@@ -162,3 +162,38 @@ func FuzzBadge(f *testing.F) {
 		}
 	})
 }
+
+func TestOnePlaceNeitherFillsTheRoomNorUsesUpItsRate(t *testing.T) {
+	c := newCrew(1, Rules{MaxRate: 0.5, MaxActive: 10})
+	r := c.rooms[0]
+	c.admit(t, 1)
+	var place Badge
+	if v := r.Meet(c.now, &place, 2, false); v.Action != Wait {
+		t.Fatalf("over the cap a newcomer gets %+v", v)
+	}
+	for range 30 {
+		c.pass(time.Second)
+		if b := place; r.Meet(c.now, &b, 2, false).Action == Knock {
+			r.Admit(c.now, &b)
+		}
+	}
+	if c.admit(t, 3); r.Outlook(c.now).Active != 2 {
+		t.Errorf("got %+v", r.Outlook(c.now))
+	}
+}
+
+func TestNumbersThatAreDrawnBetweenTwoLeadsAreCounted(t *testing.T) {
+	c := newCrew(3, Rules{Opens: epoch + time.Hour})
+	draw := func() {
+		for range 100 {
+			c.action(2, Badge{}, 1)
+		}
+	}
+	draw()
+	c.pass(time.Second)
+	draw()
+	c.rooms = c.rooms[1:]
+	if c.pass(time.Second); c.rooms[0].Outlook(c.now).Waiting != 200 {
+		t.Errorf("got %+v", c.rooms[0].Outlook(c.now))
+	}
+}

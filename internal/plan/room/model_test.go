@@ -22,6 +22,7 @@ type sale struct {
 	seed             uint64
 	sites, nodes     int // nodes in each site
 	capacity         float64
+	growing          bool    // the function is below its quota
 	callee           float64 // the requests a second that a callee serves, if there is one
 	buyers           int
 	over             time.Duration // they come evenly
@@ -74,6 +75,7 @@ func (s sale) run() *model {
 	s.period, s.deadline = cmp.Or(s.period, 50*time.Millisecond), cmp.Or(s.deadline, time.Second)
 	m := &model{sale: s, now: time.Second, random: rand.New(rand.NewPCG(s.seed, 1)), part: make([]int, s.sites), mail: map[time.Duration][]letter{}}
 	m.rules.Nodes, m.rules.Idle, m.rules.Capacity = s.sites*s.nodes, cmp.Or(s.rules.Idle, modelIdle), s.capacity
+	m.rules.AtMost = !s.growing
 	m.wheel, m.all, m.pending = make([][]int32, 4096), make([]buyer, s.buyers), s.buyers
 	for i := range s.sites * s.nodes {
 		m.rooms, m.names = append(m.rooms, nil), append(m.names, fmt.Sprint(i))
@@ -222,6 +224,7 @@ func (m *model) request(who int32, rates [2]float64) {
 			m.next(who, r)
 			return
 		}
+		r.Unused()
 		v = r.TurnAway(m.now, &badge)
 	}
 	if v.Give {

@@ -20,6 +20,7 @@ type Tally struct {
 	Polls int64 `cbor:",omitempty"` // by places that have yet to be called
 	// Those who tried to get in, and of each the ones with a place.
 	Admitted, Returned, TurnedAway, Bounced int64 `cbor:",omitempty"`
+	Served                                  int64 `cbor:",omitempty"` // requests of buyers who are in
 	// Calls to the function's callees, and those of them that were refused or had a long wait.
 	Calls, SlowCalls int64 `cbor:",omitempty"`
 	Moves            int64 `cbor:",omitempty"` // of badges, to new addresses
@@ -28,12 +29,13 @@ type Tally struct {
 func (t Tally) plus(u Tally, sign int64) Tally {
 	return Tally{
 		t.Drawn + sign*u.Drawn, t.Polls + sign*u.Polls, t.Admitted + sign*u.Admitted, t.Returned + sign*u.Returned,
-		t.TurnedAway + sign*u.TurnedAway, t.Bounced + sign*u.Bounced, t.Calls + sign*u.Calls, t.SlowCalls + sign*u.SlowCalls, t.Moves + sign*u.Moves,
+		t.TurnedAway + sign*u.TurnedAway, t.Bounced + sign*u.Bounced, t.Served + sign*u.Served,
+		t.Calls + sign*u.Calls, t.SlowCalls + sign*u.SlowCalls, t.Moves + sign*u.Moves,
 	}
 }
 
 func (t Tally) negative() bool {
-	return min(t.Drawn, t.Polls, t.Admitted, t.Returned, t.TurnedAway, t.Bounced, t.Calls, t.SlowCalls, t.Moves) < 0
+	return min(t.Drawn, t.Polls, t.Admitted, t.Returned, t.TurnedAway, t.Bounced, t.Served, t.Calls, t.SlowCalls, t.Moves) < 0
 }
 
 // A Word is what one of the planners' messages says of one room. Its size does not depend on the number of buyers or of nodes.
@@ -41,9 +43,11 @@ type Word struct {
 	Function string
 	State    State
 	// The rest only goes up.
-	Tally         Tally    `cbor:",omitzero"`
-	Active, Nodes int      `cbor:",omitempty"`
-	Moved         []uint64 `cbor:",omitempty"` // the last of Tally.Moves
+	Tally         Tally `cbor:",omitzero"`
+	Active, Nodes int   `cbor:",omitempty"`
+	// Unheard are those of Tally.Drawn since the sender's last word from above. A receiver that is new to it counts them.
+	Unheard int64    `cbor:",omitempty"`
+	Moved   []uint64 `cbor:",omitempty"` // the last of Tally.Moves
 }
 
 // A Link is one of the four ways that planners' messages go.
@@ -64,6 +68,7 @@ type level struct {
 	moved     []uint64 // replaced, never changed
 	toldAt    time.Duration
 	orderedAt time.Duration // of the last word from above
+	counted   int64         // of the numbers that were drawn, by then or by this node itself
 	below     map[string]*child
 }
 
@@ -103,13 +108,14 @@ func (r *Room) Tell(now time.Duration, link Link) Word {
 		}
 		if link == LeadToPlanner || now > l.orderedAt+silence {
 			r.steer(now, over, news, w.Active, w.Nodes)
+			l.counted = l.sum.Drawn
 			r.judgeMoves(now, lastOf(l.moved, news.Moves))
 		}
 	}
 	if link == LeadToPlanner {
 		return Word{State: r.state}
 	}
-	w.State, w.Tally, w.Moved = r.state, l.sum, l.moved
+	w.State, w.Tally, w.Moved, w.Unheard = r.state, l.sum, l.moved, l.sum.Drawn-l.counted
 	return w
 }
 
@@ -147,15 +153,17 @@ func (r *Room) Hear(now time.Duration, from string, link Link, w *Word) {
 	s.Issued = max(s.Issued, w.State.Issued)
 	switch link {
 	case LeadToPlanner:
-		r.levels[ofSite].orderedAt = now
+		r.levels[ofSite].noteOrder(now)
 	case PlannerToNode:
-		r.levels[ofNode].orderedAt = now
+		r.levels[ofNode].noteOrder(now)
 	case NodeToPlanner:
 		r.levels[ofSite].gather(now, from, w)
 	case PlannerToLead:
 		r.levels[ofFleet].gather(now, from, w)
 	}
 }
+
+func (l *level) noteOrder(now time.Duration) { l.orderedAt, l.counted = now, l.told.Drawn }
 
 // merged is m, with every number that the other account knows to have been drawn.
 func (m Mark) merged(other Mark) Mark {
@@ -169,7 +177,7 @@ func (l *level) gather(now time.Duration, from string, w *Word) {
 		if l.below == nil {
 			l.below = map[string]*child{}
 		}
-		c = &child{tally: w.Tally}
+		c = &child{heardAt: now - 2*silence}
 		l.below[from] = c
 	}
 	// A node that has restarted counts from 0 again.
@@ -179,6 +187,8 @@ func (l *level) gather(now time.Duration, from string, w *Word) {
 		}
 		news.Moves = 0
 		l.sum = l.sum.plus(news, 1)
+	} else {
+		l.sum.Drawn += w.Unheard
 	}
 	*c = child{w.Tally, w.Active, w.Nodes, now}
 }

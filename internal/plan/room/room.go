@@ -20,6 +20,7 @@ type Rules struct {
 
 	Nodes    int     // in the fleet, dead or alive
 	Capacity float64 // a guess at the requests that the quota serves in a second; 0 if there is none
+	AtMost   bool    // it has all the instances that its quota and the fleet's room allow
 }
 
 // A Mark is how far the queue has come. Each place carries one, so the queue outlives a restart of every node.

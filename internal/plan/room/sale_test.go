@@ -28,14 +28,17 @@ func everySite(do func(*model, int)) func(*model) {
 func TestSaleIsInOrderAndUsesTheCapacity(t *testing.T) {
 	const second = time.Second
 	for name, change := range map[string]func(*sale){
-		"as it is":              func(*sale) {},
-		"all within 3 s":        func(s *sale) { s.over = 3 * second },
-		"a slow crowd":          func(s *sale) { s.over = 200 * second },
-		"a small shop":          func(s *sale) { s.capacity, s.buyers = 100, 10_000 },
-		"one step":              func(s *sale) { s.steps = 1 },
-		"long thought":          func(s *sale) { s.think = 20 * second },
-		"four of five leave":    func(s *sale) { s.leave, s.buyers = 0.8, 1_000_000 },
-		"a short deadline":      func(s *sale) { s.deadline = 250 * time.Millisecond },
+		"as it is":           func(*sale) {},
+		"all within 3 s":     func(s *sale) { s.over = 3 * second },
+		"a slow crowd":       func(s *sale) { s.over = 200 * second },
+		"a small shop":       func(s *sale) { s.capacity, s.buyers = 100, 10_000 },
+		"one step":           func(s *sale) { s.steps = 1 },
+		"long thought":       func(s *sale) { s.think = 20 * second },
+		"four of five leave": func(s *sale) { s.leave, s.buyers = 0.8, 1_000_000 },
+		"a short deadline":   func(s *sale) { s.deadline = 250 * time.Millisecond },
+		"instances that come late": func(s *sale) {
+			s.growing, s.events = true, events{0: func(m *model) { m.capacity = 200 }, 10 * second: func(m *model) { m.capacity = 2000 }}
+		},
 		"slow planners":         func(s *sale) { s.period = 200 * time.Millisecond },
 		"the busiest site dies": func(s *sale) { s.events = events{30 * second: func(m *model) { m.kill(0) }} },
 		"it dies in the rush":   func(s *sale) { s.events = events{5 * second: func(m *model) { m.kill(0) }} },
@@ -74,7 +77,7 @@ func expectFair(t *testing.T, m *model) {
 
 func TestTenMillionBuyersOn800Nodes(t *testing.T) {
 	if !*fullSize {
-		t.Skip("it takes a minute and 2 GB; give -full-size")
+		t.Skip("it takes minutes and 2 GB; give -full-size")
 	}
 	s := bigSale()
 	s.sites, s.nodes, s.capacity, s.buyers, s.period = 40, 20, 100_000, 10_000_000, 100*time.Millisecond
@@ -89,6 +92,7 @@ func TestSaleThatIsServedNeverClosesTheRoom(t *testing.T) {
 		t.Errorf("%d were told to wait, and closed is %v", m.polls, m.everClosed)
 	}
 	// Capacity comes half a second late.
+	s.growing = true
 	s.events = events{5 * time.Second: func(m *model) { m.capacity = 200 }, 5500 * time.Millisecond: func(m *model) { m.capacity = 4000 }}
 	if m := s.run(); m.everClosed || m.polls == 0 {
 		t.Errorf("%d were told to wait, and closed is %v; want some, in a room that stays open", m.polls, m.everClosed)

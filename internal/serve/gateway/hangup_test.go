@@ -69,7 +69,7 @@ func (p puppetInstance) Gone() <-chan struct{}     { return p.life.Done() }
 func (p puppetInstance) CutOff() string            { return "" }
 func (p puppetInstance) PID() int                  { return 0 }
 
-func smallImage(t *testing.T) *image.Image {
+func smallImage(t testing.TB) *image.Image {
 	contents, _ := imagetest.Synthetic(1, 1<<20, 0)
 	return imagetest.New(t, contents)
 }
@@ -78,7 +78,7 @@ func puppetPool(t *testing.T, spec manifest.Function, img *image.Image, instance
 	return poolOf(t, puppet{invoked: invoked}, spec, img, instances)
 }
 
-func poolOf(t *testing.T, runs runtime.Runtime, spec manifest.Function, img *image.Image, instances int) *dispatch.Pool {
+func poolOf(t testing.TB, runs runtime.Runtime, spec manifest.Function, img *image.Image, instances int) *dispatch.Pool {
 	pool := dispatch.New(&dispatch.Node{
 		Runtime: runs, Room: dispatch.NewRoom(instances), Changed: func(string) {}, Log: func(event.Event) {},
 		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
@@ -127,7 +127,7 @@ func emptyPool(function string) *dispatch.Pool {
 	return dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0), Log: func(event.Event) {}}, function)
 }
 
-func await(t *testing.T, what string, done func() bool) {
+func await(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for end := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {

@@ -117,10 +117,10 @@ type Callee struct {
 type callCounts struct{ all, slow uint64 }
 
 // Survey takes what room.Rules has of the fleet and the function.
-func (w *WaitingRoom) Survey(nodes int, capacity float64, callees []Callee) {
+func (w *WaitingRoom) Survey(nodes int, capacity float64, atMost bool, callees []Callee) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.rules.Nodes, w.rules.Capacity = nodes, capacity
+	w.rules.Nodes, w.rules.Capacity, w.rules.AtMost = nodes, capacity, atMost
 	w.setRules()
 	seen := make(map[*Function]callCounts, len(callees))
 	for _, c := range callees {
@@ -199,6 +199,7 @@ type buyer struct {
 	room.Verdict
 	badge room.Badge
 	scope cookieScope
+	metAt time.Duration
 	// calling says that it is a call of a function that is behindRoom.
 	calling bool
 }
@@ -216,7 +217,7 @@ func (f *Function) meet(x *Exchange, uri string, from sender, client fair.Client
 	var buffer [cookie.MaxPayload]byte
 	payload, former, _ := x.findCookie(w.signer, buffer[:0])
 	b, home, now := &x.buyer, homeOf(from), f.gateway.now()
-	b.badge, b.scope = room.ParseBadge(payload), f.scopeOf(x, uri, from)
+	b.badge, b.scope, b.metAt = room.ParseBadge(payload), f.scopeOf(x, uri, from), now
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -272,7 +273,7 @@ func (f *Function) placeOrHold(
 	spec, began, holding := f.spec.Load(), time.Now(), false
 	if x.buyer.calling {
 		defer func() {
-			if f.calls.Add(1); holding {
+			if f.calls.Add(1); holding || answer.Ran > 0 && time.Since(began)-answer.Ran > spec.Deadline/8 {
 				f.slowCalls.Add(1)
 			}
 		}()
@@ -321,7 +322,7 @@ func (x *Exchange) welcome(head abi.Response) {
 	if b.room = nil; b.Action == room.Enter && !b.Give && !done {
 		return
 	}
-	now := w.gateway.now()
+	now := b.metAt + x.passage.took // which spares a look at the clock
 	w.mu.Lock()
 	if b.Action == room.Knock {
 		w.countAdmitted(w.decisions.Admit(now, &b.badge))
@@ -358,7 +359,11 @@ func (x *Exchange) answerForRoom(trouble *problem, id abi.Field) bool {
 		x.answer(abi.Response{Status: trouble.status}, id, abi.Field{Name: "Cache-Control", Value: "no-store"})
 		return true
 	}
-	turnedAway := w != nil && b.Action == room.Knock && (trouble == overloaded || trouble == overShare)
+	unused := w != nil && b.Action == room.Knock && !trouble.mayHaveRun
+	if unused {
+		w.do((*room.Room).Unused)
+	}
+	turnedAway := unused && (trouble == overloaded || trouble == overShare)
 	if trouble != waiting && !turnedAway {
 		return false
 	}

@@ -549,7 +549,9 @@ type FunctionState struct {
 	// The catalog's revision at which the function's record, as the node goes by it, was written.
 	Heard int64 `protobuf:"varint,30,opt,name=heard,proto3" json:"heard,omitempty"`
 	// The snapshots that may yet be given a request here.
-	Serves        []string `protobuf:"bytes,31,rep,name=serves,proto3" json:"serves,omitempty"`
+	Serves []string `protobuf:"bytes,31,rep,name=serves,proto3" json:"serves,omitempty"`
+	// Absent unless the function has one.
+	WaitingRoom   *WaitingRoom `protobuf:"bytes,40,opt,name=waiting_room,json=waitingRoom,proto3" json:"waiting_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +719,94 @@ func (x *FunctionState) GetServes() []string {
 	return nil
 }
 
+func (x *FunctionState) GetWaitingRoom() *WaitingRoom {
+	if x != nil {
+		return x.WaitingRoom
+	}
+	return nil
+}
+
+// A WaitingRoom is a function's queue in the whole fleet, as one node has heard of it.
+type WaitingRoom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Buyers wait for their turn, and not only when they are refused.
+	Closed bool `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	// With those who have left, until their turn comes.
+	Waiting int64 `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Buyers with a pass.
+	Active int64 `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
+	// Of a buyer who came now; 0 if none, or if nobody can tell.
+	WaitSeconds       float64 `protobuf:"fixed64,4,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"`
+	AdmittedPerSecond float64 `protobuf:"fixed64,5,opt,name=admitted_per_second,json=admittedPerSecond,proto3" json:"admitted_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *WaitingRoom) Reset() {
+	*x = WaitingRoom{}
+	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingRoom) ProtoMessage() {}
+
+func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingRoom.ProtoReflect.Descriptor instead.
+func (*WaitingRoom) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WaitingRoom) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *WaitingRoom) GetWaiting() int64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *WaitingRoom) GetActive() int64 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *WaitingRoom) GetWaitSeconds() float64 {
+	if x != nil {
+		return x.WaitSeconds
+	}
+	return 0
+}
+
+func (x *WaitingRoom) GetAdmittedPerSecond() float64 {
+	if x != nil {
+		return x.AdmittedPerSecond
+	}
+	return 0
+}
+
 // NodeReadiness is what a node could do for a function if asked now. Package
 // readiness explains the fields.
 type NodeReadiness struct {
@@ -735,7 +825,7 @@ type NodeReadiness struct {
 
 func (x *NodeReadiness) Reset() {
 	*x = NodeReadiness{}
-	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	mi := &file_forktree_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +837,7 @@ func (x *NodeReadiness) String() string {
 func (*NodeReadiness) ProtoMessage() {}
 
 func (x *NodeReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	mi := &file_forktree_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +850,7 @@ func (x *NodeReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReadiness.ProtoReflect.Descriptor instead.
 func (*NodeReadiness) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeReadiness) GetReady() int32 {
@@ -849,7 +939,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_forktree_v1_node_proto_msgTypes[5]
+	mi := &file_forktree_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +951,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[5]
+	mi := &file_forktree_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +964,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Image) GetSnapshot() string {
@@ -1005,7 +1095,7 @@ type DepotStats struct {
 
 func (x *DepotStats) Reset() {
 	*x = DepotStats{}
-	mi := &file_forktree_v1_node_proto_msgTypes[6]
+	mi := &file_forktree_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1107,7 @@ func (x *DepotStats) String() string {
 func (*DepotStats) ProtoMessage() {}
 
 func (x *DepotStats) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[6]
+	mi := &file_forktree_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1120,7 @@ func (x *DepotStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotStats.ProtoReflect.Descriptor instead.
 func (*DepotStats) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DepotStats) GetSlotsUsed() int32 {
@@ -1130,7 +1220,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_forktree_v1_node_proto_msgTypes[7]
+	mi := &file_forktree_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1232,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[7]
+	mi := &file_forktree_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1245,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Traffic) GetSnapshot() string {
@@ -1200,7 +1290,7 @@ type EventsRequest struct {
 
 func (x *EventsRequest) Reset() {
 	*x = EventsRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[8]
+	mi := &file_forktree_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1302,7 @@ func (x *EventsRequest) String() string {
 func (*EventsRequest) ProtoMessage() {}
 
 func (x *EventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[8]
+	mi := &file_forktree_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1315,7 @@ func (x *EventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
 func (*EventsRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EventsRequest) GetAfter() uint64 {
@@ -1260,7 +1350,7 @@ type EventsResponse struct {
 
 func (x *EventsResponse) Reset() {
 	*x = EventsResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[9]
+	mi := &file_forktree_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1362,7 @@ func (x *EventsResponse) String() string {
 func (*EventsResponse) ProtoMessage() {}
 
 func (x *EventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[9]
+	mi := &file_forktree_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1375,7 @@ func (x *EventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
 func (*EventsResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EventsResponse) GetEvents() []*Event {
@@ -1328,7 +1418,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_forktree_v1_node_proto_msgTypes[10]
+	mi := &file_forktree_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1430,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[10]
+	mi := &file_forktree_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1443,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -1490,7 +1580,7 @@ type Why struct {
 
 func (x *Why) Reset() {
 	*x = Why{}
-	mi := &file_forktree_v1_node_proto_msgTypes[11]
+	mi := &file_forktree_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1592,7 @@ func (x *Why) String() string {
 func (*Why) ProtoMessage() {}
 
 func (x *Why) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[11]
+	mi := &file_forktree_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1605,7 @@ func (x *Why) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Why.ProtoReflect.Descriptor instead.
 func (*Why) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Why) GetPlanner() string {
@@ -1571,7 +1661,7 @@ type Rating struct {
 
 func (x *Rating) Reset() {
 	*x = Rating{}
-	mi := &file_forktree_v1_node_proto_msgTypes[12]
+	mi := &file_forktree_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1673,7 @@ func (x *Rating) String() string {
 func (*Rating) ProtoMessage() {}
 
 func (x *Rating) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[12]
+	mi := &file_forktree_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1686,7 @@ func (x *Rating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rating.ProtoReflect.Descriptor instead.
 func (*Rating) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rating) GetNode() string {
@@ -1630,7 +1720,7 @@ type Term struct {
 
 func (x *Term) Reset() {
 	*x = Term{}
-	mi := &file_forktree_v1_node_proto_msgTypes[13]
+	mi := &file_forktree_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1732,7 @@ func (x *Term) String() string {
 func (*Term) ProtoMessage() {}
 
 func (x *Term) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[13]
+	mi := &file_forktree_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1745,7 @@ func (x *Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Term.ProtoReflect.Descriptor instead.
 func (*Term) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Term) GetName() string {
@@ -1684,7 +1774,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[14]
+	mi := &file_forktree_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1786,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[14]
+	mi := &file_forktree_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1799,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreRequest) GetManifest() []byte {
@@ -1734,7 +1824,7 @@ type StoreResponse struct {
 
 func (x *StoreResponse) Reset() {
 	*x = StoreResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[15]
+	mi := &file_forktree_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1836,7 @@ func (x *StoreResponse) String() string {
 func (*StoreResponse) ProtoMessage() {}
 
 func (x *StoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[15]
+	mi := &file_forktree_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1849,7 @@ func (x *StoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreResponse.ProtoReflect.Descriptor instead.
 func (*StoreResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 type HasCopyRequest struct {
@@ -1771,7 +1861,7 @@ type HasCopyRequest struct {
 
 func (x *HasCopyRequest) Reset() {
 	*x = HasCopyRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[16]
+	mi := &file_forktree_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1873,7 @@ func (x *HasCopyRequest) String() string {
 func (*HasCopyRequest) ProtoMessage() {}
 
 func (x *HasCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[16]
+	mi := &file_forktree_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1886,7 @@ func (x *HasCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasCopyRequest.ProtoReflect.Descriptor instead.
 func (*HasCopyRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HasCopyRequest) GetSnapshot() string {
@@ -1815,7 +1905,7 @@ type HasCopyResponse struct {
 
 func (x *HasCopyResponse) Reset() {
 	*x = HasCopyResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[17]
+	mi := &file_forktree_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1917,7 @@ func (x *HasCopyResponse) String() string {
 func (*HasCopyResponse) ProtoMessage() {}
 
 func (x *HasCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[17]
+	mi := &file_forktree_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1930,7 @@ func (x *HasCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasCopyResponse.ProtoReflect.Descriptor instead.
 func (*HasCopyResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HasCopyResponse) GetHasCopy() bool {
@@ -1858,7 +1948,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	mi := &file_forktree_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1960,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	mi := &file_forktree_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1973,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 type InventoryResponse struct {
@@ -1895,7 +1985,7 @@ type InventoryResponse struct {
 
 func (x *InventoryResponse) Reset() {
 	*x = InventoryResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	mi := &file_forktree_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1997,7 @@ func (x *InventoryResponse) String() string {
 func (*InventoryResponse) ProtoMessage() {}
 
 func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	mi := &file_forktree_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2010,7 @@ func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryResponse.ProtoReflect.Descriptor instead.
 func (*InventoryResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InventoryResponse) GetSnapshots() [][]byte {
@@ -1939,7 +2029,7 @@ type ReplicaReadsRequest struct {
 
 func (x *ReplicaReadsRequest) Reset() {
 	*x = ReplicaReadsRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[20]
+	mi := &file_forktree_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2041,7 @@ func (x *ReplicaReadsRequest) String() string {
 func (*ReplicaReadsRequest) ProtoMessage() {}
 
 func (x *ReplicaReadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[20]
+	mi := &file_forktree_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2054,7 @@ func (x *ReplicaReadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReadsRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaReadsRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaReadsRequest) GetFunction() string {
@@ -1984,7 +2074,7 @@ type ReplicaReadsResponse struct {
 
 func (x *ReplicaReadsResponse) Reset() {
 	*x = ReplicaReadsResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[21]
+	mi := &file_forktree_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2086,7 @@ func (x *ReplicaReadsResponse) String() string {
 func (*ReplicaReadsResponse) ProtoMessage() {}
 
 func (x *ReplicaReadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[21]
+	mi := &file_forktree_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2099,7 @@ func (x *ReplicaReadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReadsResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaReadsResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaReadsResponse) GetReadsJson() []byte {
@@ -2029,7 +2119,7 @@ type TryHereRequest struct {
 
 func (x *TryHereRequest) Reset() {
 	*x = TryHereRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[22]
+	mi := &file_forktree_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2131,7 @@ func (x *TryHereRequest) String() string {
 func (*TryHereRequest) ProtoMessage() {}
 
 func (x *TryHereRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[22]
+	mi := &file_forktree_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2144,7 @@ func (x *TryHereRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryHereRequest.ProtoReflect.Descriptor instead.
 func (*TryHereRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TryHereRequest) GetFunction() string {
@@ -2083,7 +2173,7 @@ type TryHereResponse struct {
 
 func (x *TryHereResponse) Reset() {
 	*x = TryHereResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[23]
+	mi := &file_forktree_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2185,7 @@ func (x *TryHereResponse) String() string {
 func (*TryHereResponse) ProtoMessage() {}
 
 func (x *TryHereResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[23]
+	mi := &file_forktree_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2198,7 @@ func (x *TryHereResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryHereResponse.ProtoReflect.Descriptor instead.
 func (*TryHereResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TryHereResponse) GetMade() bool {
@@ -2134,7 +2224,7 @@ type FitRequest struct {
 
 func (x *FitRequest) Reset() {
 	*x = FitRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[24]
+	mi := &file_forktree_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2236,7 @@ func (x *FitRequest) String() string {
 func (*FitRequest) ProtoMessage() {}
 
 func (x *FitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[24]
+	mi := &file_forktree_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2249,7 @@ func (x *FitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
 func (*FitRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FitRequest) GetManifest() []byte {
@@ -2180,7 +2270,7 @@ type FitResponse struct {
 
 func (x *FitResponse) Reset() {
 	*x = FitResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[25]
+	mi := &file_forktree_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2282,7 @@ func (x *FitResponse) String() string {
 func (*FitResponse) ProtoMessage() {}
 
 func (x *FitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[25]
+	mi := &file_forktree_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2295,7 @@ func (x *FitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitResponse.ProtoReflect.Descriptor instead.
 func (*FitResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FitResponse) GetNode() string {
@@ -2287,7 +2377,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x05R\x03pid\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x124\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xd5\x04\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\x92\x05\n" +
 	"\rFunctionState\x12\x16\n" +
 	"\x06rights\x18\x01 \x01(\x05R\x06rights\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x05R\x06queued\x12\x18\n" +
@@ -2309,9 +2399,16 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x05unmet\x18\x14 \x01(\tR\x05unmet\x12'\n" +
 	"\x0funmet_instances\x18\x15 \x01(\x05R\x0eunmetInstances\x12\x14\n" +
 	"\x05heard\x18\x1e \x01(\x03R\x05heard\x12\x16\n" +
-	"\x06serves\x18\x1f \x03(\tR\x06servesB\n" +
+	"\x06serves\x18\x1f \x03(\tR\x06serves\x12;\n" +
+	"\fwaiting_room\x18( \x01(\v2\x18.forktree.v1.WaitingRoomR\vwaitingRoomB\n" +
 	"\n" +
-	"\b_ceiling\"\xb2\x02\n" +
+	"\b_ceiling\"\xaa\x01\n" +
+	"\vWaitingRoom\x12\x16\n" +
+	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x18\n" +
+	"\awaiting\x18\x02 \x01(\x03R\awaiting\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\x03R\x06active\x12!\n" +
+	"\fwait_seconds\x18\x04 \x01(\x01R\vwaitSeconds\x12.\n" +
+	"\x13admitted_per_second\x18\x05 \x01(\x01R\x11admittedPerSecond\"\xb2\x02\n" +
 	"\rNodeReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\x05R\x05ready\x12\x12\n" +
 	"\x04most\x18\x02 \x01(\x05R\x04most\x12\x1b\n" +
@@ -2460,84 +2557,86 @@ func file_forktree_v1_node_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_node_proto_rawDescData
 }
 
-var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_forktree_v1_node_proto_goTypes = []any{
 	(*NodeStatusRequest)(nil),     // 0: forktree.v1.NodeStatusRequest
 	(*NodeStatusResponse)(nil),    // 1: forktree.v1.NodeStatusResponse
 	(*Instance)(nil),              // 2: forktree.v1.Instance
 	(*FunctionState)(nil),         // 3: forktree.v1.FunctionState
-	(*NodeReadiness)(nil),         // 4: forktree.v1.NodeReadiness
-	(*Image)(nil),                 // 5: forktree.v1.Image
-	(*DepotStats)(nil),            // 6: forktree.v1.DepotStats
-	(*Traffic)(nil),               // 7: forktree.v1.Traffic
-	(*EventsRequest)(nil),         // 8: forktree.v1.EventsRequest
-	(*EventsResponse)(nil),        // 9: forktree.v1.EventsResponse
-	(*Event)(nil),                 // 10: forktree.v1.Event
-	(*Why)(nil),                   // 11: forktree.v1.Why
-	(*Rating)(nil),                // 12: forktree.v1.Rating
-	(*Term)(nil),                  // 13: forktree.v1.Term
-	(*StoreRequest)(nil),          // 14: forktree.v1.StoreRequest
-	(*StoreResponse)(nil),         // 15: forktree.v1.StoreResponse
-	(*HasCopyRequest)(nil),        // 16: forktree.v1.HasCopyRequest
-	(*HasCopyResponse)(nil),       // 17: forktree.v1.HasCopyResponse
-	(*InventoryRequest)(nil),      // 18: forktree.v1.InventoryRequest
-	(*InventoryResponse)(nil),     // 19: forktree.v1.InventoryResponse
-	(*ReplicaReadsRequest)(nil),   // 20: forktree.v1.ReplicaReadsRequest
-	(*ReplicaReadsResponse)(nil),  // 21: forktree.v1.ReplicaReadsResponse
-	(*TryHereRequest)(nil),        // 22: forktree.v1.TryHereRequest
-	(*TryHereResponse)(nil),       // 23: forktree.v1.TryHereResponse
-	(*FitRequest)(nil),            // 24: forktree.v1.FitRequest
-	(*FitResponse)(nil),           // 25: forktree.v1.FitResponse
-	nil,                           // 26: forktree.v1.NodeStatusResponse.FunctionsEntry
-	nil,                           // 27: forktree.v1.NodeStatusResponse.RepublishFailuresEntry
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*WaitingRoom)(nil),           // 4: forktree.v1.WaitingRoom
+	(*NodeReadiness)(nil),         // 5: forktree.v1.NodeReadiness
+	(*Image)(nil),                 // 6: forktree.v1.Image
+	(*DepotStats)(nil),            // 7: forktree.v1.DepotStats
+	(*Traffic)(nil),               // 8: forktree.v1.Traffic
+	(*EventsRequest)(nil),         // 9: forktree.v1.EventsRequest
+	(*EventsResponse)(nil),        // 10: forktree.v1.EventsResponse
+	(*Event)(nil),                 // 11: forktree.v1.Event
+	(*Why)(nil),                   // 12: forktree.v1.Why
+	(*Rating)(nil),                // 13: forktree.v1.Rating
+	(*Term)(nil),                  // 14: forktree.v1.Term
+	(*StoreRequest)(nil),          // 15: forktree.v1.StoreRequest
+	(*StoreResponse)(nil),         // 16: forktree.v1.StoreResponse
+	(*HasCopyRequest)(nil),        // 17: forktree.v1.HasCopyRequest
+	(*HasCopyResponse)(nil),       // 18: forktree.v1.HasCopyResponse
+	(*InventoryRequest)(nil),      // 19: forktree.v1.InventoryRequest
+	(*InventoryResponse)(nil),     // 20: forktree.v1.InventoryResponse
+	(*ReplicaReadsRequest)(nil),   // 21: forktree.v1.ReplicaReadsRequest
+	(*ReplicaReadsResponse)(nil),  // 22: forktree.v1.ReplicaReadsResponse
+	(*TryHereRequest)(nil),        // 23: forktree.v1.TryHereRequest
+	(*TryHereResponse)(nil),       // 24: forktree.v1.TryHereResponse
+	(*FitRequest)(nil),            // 25: forktree.v1.FitRequest
+	(*FitResponse)(nil),           // 26: forktree.v1.FitResponse
+	nil,                           // 27: forktree.v1.NodeStatusResponse.FunctionsEntry
+	nil,                           // 28: forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
 }
 var file_forktree_v1_node_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.NodeStatusResponse.instances:type_name -> forktree.v1.Instance
-	26, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
-	5,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
-	6,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
-	28, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
-	28, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
-	27, // 6: forktree.v1.NodeStatusResponse.republish_failures:type_name -> forktree.v1.NodeStatusResponse.RepublishFailuresEntry
-	28, // 7: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
-	4,  // 8: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
-	29, // 9: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
-	29, // 10: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
-	29, // 11: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
-	29, // 12: forktree.v1.NodeReadiness.hold:type_name -> google.protobuf.Duration
-	7,  // 13: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
-	10, // 14: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	28, // 15: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	28, // 16: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 17: forktree.v1.Event.took:type_name -> google.protobuf.Duration
-	11, // 18: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	29, // 19: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
-	12, // 20: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
-	13, // 21: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
-	3,  // 22: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
-	0,  // 23: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
-	8,  // 24: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	24, // 25: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
-	14, // 26: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
-	16, // 27: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	18, // 28: forktree.v1.StoreService.Inventory:input_type -> forktree.v1.InventoryRequest
-	20, // 29: forktree.v1.StoreService.ReplicaReads:input_type -> forktree.v1.ReplicaReadsRequest
-	22, // 30: forktree.v1.StoreService.TryHere:input_type -> forktree.v1.TryHereRequest
-	1,  // 31: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	9,  // 32: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	25, // 33: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
-	15, // 34: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	17, // 35: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	19, // 36: forktree.v1.StoreService.Inventory:output_type -> forktree.v1.InventoryResponse
-	21, // 37: forktree.v1.StoreService.ReplicaReads:output_type -> forktree.v1.ReplicaReadsResponse
-	23, // 38: forktree.v1.StoreService.TryHere:output_type -> forktree.v1.TryHereResponse
-	31, // [31:39] is the sub-list for method output_type
-	23, // [23:31] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	27, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
+	6,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
+	7,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
+	29, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
+	29, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
+	28, // 6: forktree.v1.NodeStatusResponse.republish_failures:type_name -> forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	29, // 7: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
+	5,  // 8: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
+	4,  // 9: forktree.v1.FunctionState.waiting_room:type_name -> forktree.v1.WaitingRoom
+	30, // 10: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
+	30, // 11: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
+	30, // 12: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
+	30, // 13: forktree.v1.NodeReadiness.hold:type_name -> google.protobuf.Duration
+	8,  // 14: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
+	11, // 15: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
+	29, // 16: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	29, // 17: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	30, // 18: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	12, // 19: forktree.v1.Event.why:type_name -> forktree.v1.Why
+	30, // 20: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
+	13, // 21: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
+	14, // 22: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
+	3,  // 23: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
+	0,  // 24: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
+	9,  // 25: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
+	25, // 26: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
+	15, // 27: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
+	17, // 28: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
+	19, // 29: forktree.v1.StoreService.Inventory:input_type -> forktree.v1.InventoryRequest
+	21, // 30: forktree.v1.StoreService.ReplicaReads:input_type -> forktree.v1.ReplicaReadsRequest
+	23, // 31: forktree.v1.StoreService.TryHere:input_type -> forktree.v1.TryHereRequest
+	1,  // 32: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	10, // 33: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	26, // 34: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
+	16, // 35: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	18, // 36: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	20, // 37: forktree.v1.StoreService.Inventory:output_type -> forktree.v1.InventoryResponse
+	22, // 38: forktree.v1.StoreService.ReplicaReads:output_type -> forktree.v1.ReplicaReadsResponse
+	24, // 39: forktree.v1.StoreService.TryHere:output_type -> forktree.v1.TryHereResponse
+	32, // [32:40] is the sub-list for method output_type
+	24, // [24:32] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_node_proto_init() }
@@ -2552,7 +2651,7 @@ func file_forktree_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_node_proto_rawDesc), len(file_forktree_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
