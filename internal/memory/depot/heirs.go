@@ -16,10 +16,8 @@ import (
 // still warming up. journal/decisions/notice-of-a-release.md has the evidence.
 
 const (
-	// mostHeirs bounds their memory, and the cores that touch it at half a core each.
+	// mostHeirs bounds their memory, and the cores that touch it.
 	mostHeirs = 4
-	// heirsLeave is the idle share of the cores below which none is touched.
-	heirsLeave = 0.25
 	// heirLingers is how long one waits for its image once that has been published.
 	heirLingers = 10 * time.Second
 	// longestNotice bounds the effect of a wrong clock.
@@ -72,7 +70,7 @@ func (d *Depot) fitHeirsLocked(byWant []*entry, free *int64) {
 		if h.reserve == nil && h.due {
 			var ctx context.Context
 			ctx, h.free = context.WithCancel(d.ctx)
-			h.reserve, h.bytes = reserve.NewYielding(ctx, d.config.Log, d.shortOfCores), size.Memory
+			h.reserve, h.bytes = reserve.NewYielding(ctx, d.config.Log, d.idleShare), size.Memory
 		}
 		if h.reserve != nil {
 			*free, fitted = *free-h.reserve.Keep(size, *free), append(fitted, h)
@@ -86,8 +84,11 @@ func (d *Depot) fitHeirsLocked(byWant []*entry, free *int64) {
 	})
 }
 
-func (d *Depot) shortOfCores() bool {
-	return d.config.IdleCores != nil && d.config.IdleCores() < heirsLeave*float64(cores.All())
+func (d *Depot) idleShare() float64 {
+	if d.config.IdleCores == nil {
+		return 1
+	}
+	return d.config.IdleCores() / float64(cores.All())
 }
 
 func (h *heir) drop() {

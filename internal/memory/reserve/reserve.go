@@ -26,6 +26,8 @@ const (
 	// watchEvery is how often the machine's free memory is looked at. The kernel
 	// cannot take a blank back by itself.
 	watchEvery = time.Second
+	// With less than scarceCores idle nothing is touched, and with more than ampleCores that takes a whole core.
+	scarceCores, ampleCores = 0.25, 0.6
 	// yieldFor is how soon one that has yielded looks again.
 	yieldFor = 100 * time.Millisecond
 	// linger is how long a recycled blank is held though none is wanted. A node
@@ -36,7 +38,7 @@ const (
 // A Reserve is safe for concurrent use.
 type Reserve struct {
 	log     *slog.Logger
-	busy    func() bool
+	idle    func() float64 // the share of the cores
 	changed chan struct{}
 
 	blankMu sync.Mutex // held while a few megabytes are touched; taken before mu
@@ -55,12 +57,12 @@ type Reserve struct {
 
 // New returns an empty reserve that lasts until ctx ends.
 func New(ctx context.Context, log *slog.Logger) *Reserve {
-	return NewYielding(ctx, log, func() bool { return false })
+	return NewYielding(ctx, log, func() float64 { return (scarceCores + ampleCores) / 2 })
 }
 
-// NewYielding is New for one that touches nothing while busy says that requests need the cores.
-func NewYielding(ctx context.Context, log *slog.Logger, busy func() bool) *Reserve {
-	r := &Reserve{log: log, busy: busy, changed: make(chan struct{}, 1)}
+// NewYielding is New for one that goes by the idle share of the cores.
+func NewYielding(ctx context.Context, log *slog.Logger, idle func() float64) *Reserve {
+	r := &Reserve{log: log, idle: idle, changed: make(chan struct{}, 1)}
 	go r.run(ctx)
 	return r
 }
@@ -170,7 +172,7 @@ func (r *Reserve) Take(memory, maxSurplus int64) *image.Blank {
 func (r *Reserve) Bytes() (held, missing int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.short || r.busy() {
+	if r.short || r.idle() < scarceCores {
 		return r.held, 0
 	}
 	return r.held, max(0, r.target.Bytes()-r.held)
@@ -211,7 +213,7 @@ func (r *Reserve) step() (wait time.Duration, more bool) {
 	if short || wait > 0 || target.Bytes() == 0 || r.blank != nil && r.blank.Finished() {
 		return watchEvery, target.Bytes() > 0
 	}
-	if r.busy() {
+	if r.idle() < scarceCores {
 		return yieldFor, true
 	}
 	began := time.Now()
@@ -221,7 +223,10 @@ func (r *Reserve) step() (wait time.Duration, more bool) {
 		r.broken = true
 		r.mu.Unlock()
 	}
-	return time.Since(began), true // so it takes half a core at most
+	if r.idle() > ampleCores {
+		return 0, true
+	}
+	return time.Since(began), true // so it takes half a core
 }
 
 func (r *Reserve) touch(target image.Size) (err error) {
