@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/exchange"
 )
 
 const DoubtAfter = doubtAfter
@@ -95,3 +96,6 @@ func HasReceipt(of runtime.Instance) bool {
 	}
 	return found && !conn.trusted
 }
+
+// TimeOut has the timeout of an answer's request fall just as its head is passed on.
+func TimeOut(body exchange.Body) { body.(*judgedBody).Body.(*download).dog.Cut(runtime.ErrTimeout) }

@@ -83,6 +83,25 @@ func TestGRPCServer(t *testing.T) {
 		checkCalls(t, s.clone(s.whole()))
 	})
 
+	t.Run("outlives a head that crosses with the timeout", func(t *testing.T) {
+		t.Parallel()
+		s := warm(t, fn, artifact)
+		in := s.replica(s.whole())
+		call, _ := grpcStream("FullDuplexCall", &pb.StreamingOutputCallRequest{})
+		answer, err := in.(runtime.Streamer).Exchange(t.Context(), nil, call)
+		if err != nil {
+			t.Fatal(err)
+		}
+		process.TimeOut(answer.Body)
+		_, err = answer.Body.Next()
+		if answer.Body.Close(); err != runtime.ErrCancelled {
+			t.Errorf("the answer ended with %v", err)
+		}
+		done := open(t, in, grpcCall("EmptyCall", &pb.Empty{}))
+		receive(t, done, &pb.Empty{})
+		expectOK(t, done)
+	})
+
 	for advice, spoil := range map[string]func(*manifest.Function){
 		"add `protocol: h2c`": func(fn *manifest.Function) { fn.Ready = "/" },
 		"say `ready: /grpc":   func(fn *manifest.Function) { fn.Ready, fn.Protocol = "/", manifest.ProtocolH2C },
