@@ -34,6 +34,7 @@ func (p *Pool) Prospect(client fair.Client, rank chain.Rank, exempt bool) (o rou
 	o.Wait, o.Service = p.outlook(state)
 	o.Standing, o.Stranded, o.Grows = p.Sizer.Standing(state), p.Sizer.Stranded(state), p.Sizer.Grows(state)
 	o.Doubt, o.Deadline, o.FullFor = p.Sizer.Doubt(state), p.Sizer.Deadline, p.fullFor(state, o.Wait)
+	o.Overflowed = o.FullFor > 0 && p.spiltAt > p.calmAt
 	o.AtLimit = p.ready >= state.Limit || state.Window > 0
 	q := fair.Queue{Lanes: p.Sizer.Shareable(state, p.Startable)}
 	if p.ready > 0 && o.Wait < pool.Never && !o.Grows {
@@ -96,6 +97,7 @@ func (p *Pool) Start(r *fair.Request, in *Instance) bool {
 // Abandon ends a request that has not run. busy says that no lane came free for it in time.
 func (p *Pool) Abandon(r *fair.Request, busy bool) {
 	if busy && p.ready > 0 {
+		p.spiltAt = p.host.Now()
 		p.Overloaded()
 	}
 	p.shares.Leave(p.host.Now(), r, 0)

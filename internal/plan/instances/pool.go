@@ -96,6 +96,7 @@ type Pool struct {
 	flow        pool.FlowMeter
 	alarmed     bool
 	calmAt      time.Duration // when a request last had no wait here, or found no instance
+	spiltAt     time.Duration // when one last waited in vain
 
 	rankedUntil time.Duration // until when requests are expected to pass others in the queue
 

@@ -43,3 +43,15 @@ func TestAFullNodeTakesItsPeersQueuesToStandToo(t *testing.T) {
 		t.Error("the peer was never tried again")
 	}
 }
+
+func TestAnOnlyHolderRefusesAtOnceWhenItsQueueHasOverflowed(t *testing.T) {
+	r := onePeer()
+	r.SetTable(0, &Table{Peers: []Peer{{Node: "self", Weight: 1}}}, func(string) {})
+	q := fullFor(time.Second, time.Second)
+	if got := r.choose(0, q).Verdict; got != Park {
+		t.Errorf("on an estimate alone the verdict is %v", got)
+	}
+	if q.Overflowed = true; r.choose(0, q).Verdict != Refuse {
+		t.Error("a request was taken into a queue that has overflowed")
+	}
+}

@@ -50,7 +50,9 @@ type Prospect struct {
 	FullFor  time.Duration
 	AtLimit  bool // it has all the instances that its rights and room allow, and is not just short of cores
 	Admitted bool // it may join the queue
-	Lacks    bool // its bond admits no instance here
+	// Overflowed says that a request has waited here in vain within FullFor.
+	Overflowed bool
+	Lacks      bool // its bond admits no instance here
 
 	// See pool.Sizer.
 	Standing, Stranded, Grows bool
@@ -231,6 +233,8 @@ func (b *ballot) hopeful() bool {
 	vacant := noneHere && b.alone
 	// Long requests may have spoken for all of this node's lanes before any of them is overdue.
 	awaited := noneHere && t.SlowRequests && t.NextInstance > 0 && t.NextInstance < b.Budget/2
-	connecting := len(t.Peers)+len(t.Sites) > 0 && len(b.quotes) == 0
-	return vacant || awaited || connecting || t.Expecting || b.untried || b.Standing && b.HasSpare()
+	connecting := b.Serves() && len(b.quotes) == 0
+	// An only holder's estimates are gloomy while other work takes its cores, and a refusal sends nobody to a better queue.
+	untested := len(t.Peers) > 0 && len(b.quotes) == 0 && !b.Overflowed
+	return vacant || awaited || connecting || untested || t.Expecting || b.untried || b.Standing && b.HasSpare()
 }
