@@ -73,11 +73,16 @@ func AtOnce(here Prospect, budget time.Duration) Choice {
 // Place chooses for an attempt whose prospect is not Immediate. After Forward, call Returned.
 // Any other verdict holds only if the request is admitted here.
 func (r *Router) Place(now time.Duration, a *Attempts, here Prospect, budget time.Duration) Choice {
+	atTheDoor := here.Admitted && a.atTheDoor()
+	if atTheDoor && now < r.door.shutUntil {
+		return Choice{Verdict: Refuse}
+	}
 	if !here.Admitted {
 		here.Wait = pool.Never
 	}
 	here.Stranded = here.Stranded || a.rerouted && here.Standing
 	choice := r.choose(now, Question{Origin: a.Origin, Rank: a.Rank, Budget: budget, Sooner: a.Sooner, Prospect: here})
+	excess := false
 	switch {
 	case choice.Verdict == Forward:
 		r.sent(queue{choice.Node, a.Rank})
@@ -85,7 +90,10 @@ func (r *Router) Place(now time.Duration, a *Attempts, here Prospect, budget tim
 	case choice.Verdict == Refuse && a.rerouted && a.Origin == Client:
 		choice.Verdict = Queue
 	case choice.Verdict == Refuse && here.Admitted && r.pressure(now, a.Rank, here) != passing:
-		r.refusedAt[a.Rank] = now
+		r.refusedAt[a.Rank], excess = now, true
+	}
+	if atTheDoor {
+		r.door.note(now, here.Deadline, excess)
 	}
 	return choice
 }

@@ -81,6 +81,7 @@ type Router struct {
 	quotes map[queue]*quote
 	ranks  []chain.Rank // that have quotes
 	toll   toll
+	door   door
 	// refusedAt is when a request of each rank was last refused under lasting pressure. A lower rank's excess is not a higher one's.
 	refusedAt map[chain.Rank]time.Duration
 	// When the last request was chosen for, and when it should be answered.

@@ -101,6 +101,7 @@ type Function struct {
 
 	noSnapshot, cutOff atomic.Bool
 	roomState
+	door door
 
 	entered, fromOtherSites   atomic.Uint64
 	answered, refused, failed atomic.Uint64

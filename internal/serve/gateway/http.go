@@ -176,6 +176,9 @@ func splitURI(uri string) (name, rest string, ok bool) {
 // body, or of its first part if it streams, and nothing scarce is held before then.
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
+	if f.refusesAtTheDoor(x, spec) {
+		return dispatch.Answer{}, overloaded
+	}
 	from, client := g.identify(x, host)
 	if trouble := f.admitRehearsal(x, &from, id.Value); trouble != nil {
 		return dispatch.Answer{}, trouble

@@ -24,6 +24,9 @@ func (f *Function) paused(attempts *route.Attempts, pause time.Duration, due tim
 // retryAfter tells a client that was refused for overload when a lane is expected: one of
 // this node's, or of the next instance. Of other nodes' lanes only the soonest can be assumed.
 func (f *Function) retryAfter() (seconds int) {
+	if seconds = int(f.door.retryAfter.Load()); seconds > 0 && f.isShut() {
+		return seconds
+	}
 	wait, _ := f.pool.Outlook()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -33,5 +36,7 @@ func (f *Function) retryAfter() (seconds int) {
 	if wait >= pool.Never || f.router.Serves() {
 		wait = 0
 	}
-	return max(1, int(math.Ceil(wait.Seconds())))
+	seconds = max(1, int(math.Ceil(wait.Seconds())))
+	f.door.retryAfter.Store(int64(seconds))
+	return seconds
 }

@@ -155,7 +155,11 @@ func (f *Function) choose(
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.router.Place(f.gateway.now(), attempts, here, time.Until(due)), here.Admitted
+	choice := f.router.Place(f.gateway.now(), attempts, here, time.Until(due))
+	if choice.Verdict == route.Refuse {
+		f.door.shutUntil.Store(int64(f.router.ShutUntil()))
+	}
+	return choice, here.Admitted
 }
 
 // wouldForward reports whether a new request would go to another node.
