@@ -184,5 +184,5 @@ func rawStream(socket rawio.Socket) stream {
 	if conn, isCall := socket.(*calls.Conn); isCall {
 		return conn
 	}
-	return rawio.Wrap(socket)
+	return &lazyStream{Conn: rawio.Wrap(socket)}
 }
