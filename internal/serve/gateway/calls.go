@@ -184,5 +184,5 @@ func rawStream(socket rawio.Socket) stream {
 	if conn, isCall := socket.(*calls.Conn); isCall {
 		return conn
 	}
-	return &lazyStream{Conn: rawio.Wrap(socket)}
+	return rawio.Wrap(socket)
 }
