@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forktree/forktree/internal/cli/local"
 	"github.com/forktree/forktree/internal/control/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/trial"
@@ -65,8 +67,47 @@ func BenchmarkRefusal(b *testing.B) {
 	b.Run("5000-buyers", func(b *testing.B) { flood(b, url, 5000, spent) })
 }
 
+// BenchmarkRefusalInAFleet floods one of four nodes that each have such a lane, and then all of them. The cost is that of all nodes.
+func BenchmarkRefusalInAFleet(b *testing.B) {
+	testenv.Tool(b, "wrk")
+	cluster := clustertest.Start(b, local.Config{Sites: []int{2, 2}, Args: []string{"--reserve-mb=0", "--client-header=X-Buyer"}})
+	fn, module := wasmtest.Checkout(b, 8)
+	fn.Env["SERVICE_MS"], fn.Deadline = "3", 250*time.Millisecond
+	placeOneOnEach(b, cluster, fn, module, cluster.Nodes...)
+	var pids []int
+	var urls []string
+	for _, node := range cluster.Nodes {
+		pids, urls = append(pids, node.PID()), append(urls, node.GatewayURL()+"/function/"+fn.Name+"/")
+	}
+	for _, entrances := range []int{1, len(urls)} {
+		b.Run(fmt.Sprint("at-", entrances), func(b *testing.B) {
+			before := hops(b, cluster)
+			requests := floodAll(b, urls[:entrances], 1e9, meterOf(pids...))
+			b.ReportMetric((hops(b, cluster)-before)/requests, "hops/request")
+		})
+	}
+}
+
+func hops(b *testing.B, cluster *local.Cluster) (count float64) {
+	for _, node := range cluster.Nodes {
+		state, err := node.Client().NodeStatus(b.Context(), &apiv1.NodeStatusRequest{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		for _, f := range state.Functions {
+			count += float64(f.Spilled)
+		}
+	}
+	return count
+}
+
 // flood sends orders back to back on 500 connections, each from one of so many buyers.
 func flood(b *testing.B, url string, buyers int, spent meter) {
+	floodAll(b, []string{url}, buyers, spent)
+}
+
+// floodAll is flood at each URL, and returns how many requests it has sent in all.
+func floodAll(b *testing.B, urls []string, buyers int, spent meter) (sent float64) {
 	script := write(b, b.TempDir(), "flood.lua", fmt.Sprintf(`
 		local threads = 0
 		function setup(thread) threads = threads + 1; thread:set("seed", os.time() * 10 + threads) end
@@ -76,22 +117,35 @@ func flood(b *testing.B, url string, buyers int, spent meter) {
 		end
 		function request() return before .. math.random(%d) .. after end`, buyers))
 	run := func(span time.Duration) (requests, refusals float64) {
-		said, err := exec.CommandContext(b.Context(), "wrk", "-t2", "-c500", fmt.Sprint("-d", span.Seconds()), "-s", script, url).CombinedOutput()
-		counts := regexp.MustCompile(`(?s)(\d+) requests in.*Non-2xx or 3xx responses: (\d+)`).FindSubmatch(said)
-		if err != nil || counts == nil {
-			b.Fatalf("%v: %s", err, said)
+		said := make([][]byte, len(urls))
+		var running errgroup.Group
+		for i, url := range urls {
+			running.Go(func() (err error) {
+				said[i], err = exec.CommandContext(b.Context(), "wrk", "-t2", "-c500", fmt.Sprint("-d", span.Seconds()), "-s", script, url).CombinedOutput()
+				return err
+			})
 		}
-		requests, _ = strconv.ParseFloat(string(counts[1]), 64)
-		refusals, _ = strconv.ParseFloat(string(counts[2]), 64)
+		err := running.Wait()
+		for _, text := range said {
+			counts := regexp.MustCompile(`(?s)(\d+) requests in.*Non-2xx or 3xx responses: (\d+)`).FindSubmatch(text)
+			if err != nil || counts == nil {
+				b.Fatalf("%v: %s", err, text)
+			}
+			all, _ := strconv.ParseFloat(string(counts[1]), 64)
+			refused, _ := strconv.ParseFloat(string(counts[2]), 64)
+			requests, refusals = requests+all, refusals+refused
+		}
 		return requests, refusals
 	}
-	run(time.Second)
+	sent, _ = run(time.Second)
 	before, _ := spent()
 	requests, refusals := run(window)
 	after, _ := spent()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(refusals/window.Seconds(), "refusals/s")
+	b.ReportMetric((requests-refusals)/window.Seconds(), "answers/s")
 	b.ReportMetric(micros(after-before)/requests, "node-µs")
+	return sent + requests
 }
 
 func meterOf(proxies ...int) meter {
@@ -100,9 +154,17 @@ func meterOf(proxies ...int) meter {
 
 // placeOne deploys a function whose only instance is on the first node.
 func placeOne(b *testing.B, cluster *local.Cluster, fn manifest.Function, artifact []byte) {
-	fn.Quota, fn.Min = 1, 0
+	placeOneOnEach(b, cluster, fn, artifact, cluster.Nodes[0])
+}
+
+func placeOneOnEach(b *testing.B, cluster *local.Cluster, fn manifest.Function, artifact []byte, nodes ...*local.Node) {
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	fn.Quota, fn.Min = len(nodes), 0
 	clustertest.Deploy(b, cluster, fn, artifact)
-	if result, err := cluster.Client().Scale(b.Context(), trial.Hold(fn.Name, 1, cluster.Nodes[0].Name)); err != nil || result.Outcome != apiv1.OutcomeReady {
+	if result, err := cluster.Client().Scale(b.Context(), trial.Hold(fn.Name, len(nodes), names...)); err != nil || result.Outcome != apiv1.OutcomeReady {
 		b.Fatalf("placing %s: %v, %v", fn.Name, result, err)
 	}
 }
