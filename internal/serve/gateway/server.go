@@ -52,7 +52,7 @@ type Server struct {
 	hangUps    *hangUpPoller
 	handshakes *handshakePacer
 	crew       *crew
-	closer     closer
+	closer     rawio.Closer
 	budget     *Budget
 	draining   atomic.Bool
 	// finishing counts the answers in pieces, and the requests that go on after those, apart from their connections.
@@ -193,8 +193,8 @@ func (s *Server) ownerOf(peer address) *share {
 
 func (c *client) close() {
 	if c.left {
-		_ = c.socket.CloseWrite() // so that the client sees no delay
-		c.server.closer.closeSoon(c.conn)
+		_ = c.socket.CloseWrite() // fails only if the client has reset it
+		c.server.closer.CloseSoon(c.conn)
 	} else {
 		c.conn.Close()
 	}

@@ -93,11 +93,4 @@ type accepted struct {
 func (a *accepted) LocalAddr() net.Addr  { return a.listener }
 func (a *accepted) RemoteAddr() net.Addr { return a.peer }
 
-func (a *accepted) CloseWrite() error {
-	var errno syscall.Errno
-	raw, _ := a.SyscallConn() // fails only for a nil file
-	if err := raw.Control(func(fd uintptr) { _, _, errno = unix.RawSyscall(unix.SYS_SHUTDOWN, fd, unix.SHUT_WR, 0) }); err != nil || errno == 0 {
-		return err
-	}
-	return os.NewSyscallError("shutdown", errno)
-}
+func (a *accepted) CloseWrite() error { return CloseWrite(a.File) }

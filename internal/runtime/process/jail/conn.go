@@ -1,7 +1,6 @@
 package jail
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -31,18 +30,11 @@ func (s fileSocket) CloseWrite() error  { return Conn{File: s.File}.CloseWrite()
 func (fileSocket) LocalAddr() net.Addr  { return &net.TCPAddr{IP: Peer.AsSlice()} }
 func (fileSocket) RemoteAddr() net.Addr { return nil }
 
-func (c Conn) Read(p []byte) (int, error)  { return c.small.Read(p) }
+func (c Conn) Read(p []byte) (int, error)  { return c.small.Read(p[:min(len(p), rawio.SmallBytes)]) }
 func (c Conn) Write(p []byte) (int, error) { return c.small.Write(p) }
 
 // CloseWrite shuts the sending half.
-func (c Conn) CloseWrite() error {
-	raw, err := c.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlErr := raw.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) })
-	return errors.Join(controlErr, err)
-}
+func (c Conn) CloseWrite() error { return rawio.CloseWrite(c.File) }
 
 // control does nothing if the connection is closed.
 func (c Conn) control(use func(fd int)) {
@@ -71,5 +63,5 @@ func (c Conn) Refused(written int) (refused bool) {
 // Acknowledge sends at once what a connection would delay by 40 ms or more, and does so until the next write. A server
 // without TCP_NODELAY holds back the rest of its answer until then.
 func (c Conn) Acknowledge() {
-	c.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) })
+	c.control(func(fd int) { _ = rawio.SetOption(uintptr(fd), unix.SOL_TCP, unix.TCP_QUICKACK, 1) })
 }
