@@ -34,4 +34,12 @@ func TestOnlyARunOfRefusalsUnderLastingLoadShutsTheDoorAndOnlyForAMoment(t *test
 	if r.ShutUntil() > long+longestShut || place(r.ShutUntil(), Client, long, short) != Queue {
 		t.Errorf("the door is shut until %v", r.ShutUntil())
 	}
+	now := 2 * long
+	for range 2 * floodRun {
+		now += 2 * floodGap
+		place(now, Client, long, long)
+	}
+	if place(now, Client, long, short) != Queue {
+		t.Error("refusals that were far apart shut the door")
+	}
 }
