@@ -33,6 +33,8 @@ const (
 	spareDescriptors = 100
 	// browserRate is how many requests a second one generator's browsers may make. In a ramp most begin with a handshake.
 	browserRate = 1600
+	// pollRate is the same for buyers who wait in a room, each of whom asks about once in usualSleep.
+	pollRate, usualSleep = 6000, 5 * time.Second
 
 	never = time.Duration(math.MaxInt64 / 2)
 )
@@ -183,16 +185,19 @@ func allowedConnections() int {
 	return max(int(min(limit.Cur, 1<<17))-spareDescriptors, 1)
 }
 
-// ProcessesFor is how many generators must share a scenario's whole traffic, so that each has descriptors and time for its browsers.
+// ProcessesFor is how many generators must share a scenario's whole traffic, so that each has descriptors and time for its buyers.
 func ProcessesFor(s *scenario.Scenario) int {
-	var connections, rate float64
+	var connections, rate, polls float64
 	for _, f := range s.Functions {
 		if habit := f.Traffic.Buyers; habit.Requests > 0 {
 			connections += f.Traffic.PeakRate() * (min(habit.Think, s.Duration()) + backlog).Seconds()
 			rate += f.Traffic.PeakRate()
 		}
+		if f.Traffic.Purchase.Steps > 0 {
+			polls += f.Traffic.PeakRate() + f.Traffic.Total()/usualSleep.Seconds()
+		}
 	}
-	return 1 + int(max(connections/(0.75*float64(allowedConnections())), rate/browserRate))
+	return 1 + int(max(connections/(0.75*float64(allowedConnections())), rate/browserRate, polls/pollRate))
 }
 
 func (g *generator) now() time.Duration { return time.Since(g.created) }
