@@ -126,6 +126,7 @@ const replicaStreams = 4
 // a damaged copy, then from the given nodes, and then from any holder.
 func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []string) error {
 	defer cores.Hold()()
+	ctx = d.onIdleCores(ctx)
 	fetch := func(ctx context.Context, sink link.Sink) error { return d.fetchRest(ctx, m, from, sink) }
 	dispensable := func(ctx context.Context) bool {
 		return !d.surveyDamage(ctx, m.ID()) || fetch(ctx, d.newTally(m)) == nil

@@ -155,6 +155,7 @@ func (d *Diff) Forward() Contents {
 // Back returns the patch that a rollback needs. It is made of the same runs, so nothing is searched again.
 func (d *Diff) Back(ctx context.Context) (Contents, error) {
 	runs, changed := d.runsByBaseChunk(), d.back.absentFrom(d.forward)
+	changed = slices.DeleteFunc(changed, func(i int) bool { return len(runs[i]) == 0 }) // after new data that is nearly all
 	err := inParallel(ctx, len(changed), func(k int) error {
 		i := changed[k]
 		slices.SortFunc(runs[i], func(a, b delta.Run) int { return cmp.Compare(a.At, b.At) })
