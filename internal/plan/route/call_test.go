@@ -29,3 +29,20 @@ func TestACallLeavesItsSiteOnlyForAShorterWait(t *testing.T) {
 		}
 	}
 }
+
+func TestACallLeavesAFullNodeForAnyClearlyShorterWait(t *testing.T) {
+	const ms = time.Millisecond
+	rank := chain.Terms{Depth: 1}.RankAt(0)
+	for _, c := range []struct {
+		there, age time.Duration
+		want       Verdict
+	}{{40 * ms, 0, Forward}, {60 * ms, 0, Queue}, {60 * ms, 60 * ms, Forward}} {
+		r, there, q := onePeer(), queue{peer.node, rank}, fullFor(time.Second, 60*ms)
+		r.sent(there)
+		r.replied(0, there, c.there)
+		q.Rank = rank
+		if got := r.choose(c.age, q).Verdict; got != c.want {
+			t.Errorf("with 60ms here, and %v there %v ago: the verdict is %v, want %v", c.there, c.age, got, c.want)
+		}
+	}
+}

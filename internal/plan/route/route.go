@@ -109,6 +109,16 @@ const hopGain = 3
 
 func (q *Question) patience() time.Duration { return min(q.Service, maxPatience) }
 
+// futileFor is how long hops have been unlikely to pay. Where no instance can be added, one from a queue to another brings no further
+// answer, and its CPU costs some. That is not so for a call: its callers hold their lanes while it waits, and so a callee's queue
+// here keeps requests from its idle instances elsewhere. journal/decisions/calls-between-queues.md has the evidence.
+func (q *Question) futileFor() time.Duration {
+	if q.Rank.OfCall() {
+		return 0
+	}
+	return q.FullFor
+}
+
 // A ballot is one request's search for the cheapest place that it can afford.
 type ballot struct {
 	*Router
@@ -148,8 +158,7 @@ func (b *ballot) considerHere() {
 		return
 	}
 	b.best, b.cost = Choice{Verdict: Queue}, b.Wait+b.Doubt
-	// Where no instance can be added, a hop from one queue to another brings no further answer, and its CPU costs some.
-	if b.FullFor > 0 && !b.Standing {
+	if b.futileFor() > 0 && !b.Standing {
 		b.cost -= b.Wait - b.Wait/hopGain
 	}
 	if !b.Stranded { // slow requests raise the toll, though their hops cost no more than others
@@ -213,7 +222,7 @@ func (b *ballot) consider(c Choice, handicap time.Duration) {
 			b.untried = true
 			return
 		}
-		fullFor := b.FullFor
+		fullFor := b.futileFor()
 		if b.Wait > b.limits.here { // a doubtful hop is better than a refusal
 			fullFor = 0
 		}
