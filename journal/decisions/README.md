@@ -83,6 +83,7 @@ Read these first, in this order.
 - [swamped-holders](swamped-holders.md): a burst that never ended, and a slow start for forwarding
 - [uneven-nodes](uneven-nodes.md): moving rights at a full quota
 - [next-request](next-request.md): handing an instance its next request early
+- [several-followers](several-followers.md): handing it several, and why the scheduler is left alone
 - [request-path](request-path.md): most of a request's cost was waking threads
 - [one-processor](one-processor.md): a request, a hop and a refusal beside nginx, and large bodies beside HAProxy
 - [waves](waves.md): nodes that share cores take turns to copy, which is what 0.1 did better

@@ -55,7 +55,7 @@ It pays wherever holders are the limit. The burst is bound by the copies' CPU, a
 A request that is not lined up costs about what it did: 244 to 274 µs of CPU against 264 to 290 at 1,100 a second, and 172 to 198
 against 157 to 187 back to back (`test/cost`, a function that does nothing, three runs each in turn with 5811d12).
 
-A word of shared memory has since [taken the tray's place](go-lanes.md#the-wire).
+A word of shared memory has since [taken the tray's place](go-lanes.md#the-wire), and an instance now gets [several requests ahead](several-followers.md).
 
 Only WebAssembly instances have a tray. The simulator has neither the wait nor the cure.
 
