@@ -58,5 +58,5 @@ With a mean of 5 ms and a slowest 1% of 50, at 92% of what six instances can ser
 
 ## What stands in the way
 
-A request costs about 0.5 ms of these cores, and they never got over 90% busy. A profile gives the guest 24 points, its page faults 4, the rest of the worker 9, the nodes 27 and the lab 14, and each is flat.
+A request costs about 0.45 ms of these cores, and they never got over 90% busy. A profile gives the guest 24 points, its page faults 4, the rest of the worker 9, the nodes 27 and the lab 14, and each is flat.
 Once a node's cores are full, only less of that helps, or fewer instances and buyers there.
