@@ -207,7 +207,7 @@ type buyer struct {
 // meet takes a client's request to the function's waiting room, if it has one. A problem ends the request.
 func (f *Function) meet(x *Exchange, uri string, from sender, client fair.Client, spec *manifest.Function) *problem {
 	w := f.room.Load()
-	if w == nil || x.call != nil || spec.WaitingRoom.Exempts(uri) {
+	if x.buyer.room = nil; w == nil || x.call != nil || spec.WaitingRoom.Exempts(uri) || x.isPreflight() {
 		return nil
 	}
 	wish := x.request.Header.Peek(RoomHeader)
@@ -240,6 +240,11 @@ func (f *Function) meet(x *Exchange, uri string, from sender, client fair.Client
 		return sharedPass
 	}
 	return nil
+}
+
+// isPreflight reports whether a browser asks leave for a request from another origin. It sends no cookie then, even for a buyer who is in.
+func (x *Exchange) isPreflight() bool {
+	return x.request.Header.IsOptions() && len(x.request.Header.Peek("Access-Control-Request-Method")) > 0
 }
 
 // homeOf is the same on every node. Each request of a rehearsal has a key of its own.

@@ -97,6 +97,13 @@ func TestWaitingBuyerKeepsTheConnectionAndThePlace(t *testing.T) {
 	}
 }
 
+func TestPreflightDoesNotWait(t *testing.T) {
+	answer := newBoxOffice(t, notYet).exchange([]byte("OPTIONS /function/f/order HTTP/1.1\r\nHost: shop\r\nAccess-Control-Request-Method: POST\r\n\r\n"))
+	if !bytes.HasPrefix(answer, []byte("HTTP/1.1 200")) || bytes.Contains(answer, []byte(roomCookie)) {
+		t.Errorf("got %s", answer)
+	}
+}
+
 func TestRefusedNewcomerDrawsAPlace(t *testing.T) {
 	b := newBoxOffice(t, manifest.WaitingRoom{On: true})
 	b.front.gateway.GiveUp() // which refuses as the router does
