@@ -89,8 +89,10 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		trouble = ofBody.afterRunning()
 	}
 	x.endStream()
+	if f.answerForRoom(x, trouble, id) {
+		return
+	}
 	switch trouble {
-	case waiting, mayEnter: // the function has not been asked
 	case rateLimited, tooManyStreams, sharedPass:
 		f.rateLimited.Add(1)
 	case overShare:
@@ -108,9 +110,6 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		trouble = noSnapshot
 	}
 	f.gateway.logProblem(x, f, answer, trouble)
-	if x.answerForRoom(trouble, id) {
-		return
-	}
 	if trouble == overloaded {
 		trouble.writeWithRetry(x, id, f.retryAfter())
 		return

@@ -357,7 +357,7 @@ func (x *Exchange) giveBadge(w *WaitingRoom, life time.Duration) {
 }
 
 // answerForRoom reports whether a request's problem was one for the waiting room to answer, which it then has.
-func (x *Exchange) answerForRoom(trouble *problem, id abi.Field) bool {
+func (f *Function) answerForRoom(x *Exchange, trouble *problem, id abi.Field) bool {
 	b, w := &x.buyer, x.buyer.room
 	b.room = nil
 	if trouble == mayEnter {
@@ -368,12 +368,13 @@ func (x *Exchange) answerForRoom(trouble *problem, id abi.Field) bool {
 	if unused {
 		w.do((*room.Room).Unused)
 	}
-	turnedAway := unused && (trouble == overloaded || trouble == overShare)
+	turnedAway := unused && (trouble == overloaded && !f.noSnapshot.Load() || trouble == overShare)
 	if trouble != waiting && !turnedAway {
 		return false
 	}
 	w.mu.Lock()
 	if turnedAway {
+		f.refused.Add(1) // it was demand, but the buyer is not lost
 		b.Verdict = w.decisions.TurnAway(w.gateway.now(), &b.badge)
 	}
 	if w.counters.Polls++; b.Drew {
@@ -387,6 +388,7 @@ func (x *Exchange) answerForRoom(trouble *problem, id abi.Field) bool {
 	if b.Give {
 		x.giveBadge(w, life)
 	}
+	f.gateway.logProblem(x, f, dispatch.Answer{}, waiting)
 	if x.skipArrivedBody(); b.Delay > 0 && !w.gateway.budget.tight() {
 		x.account.pause(b.Delay)
 	}
