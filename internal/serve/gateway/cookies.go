@@ -67,11 +67,18 @@ func (x *Exchange) addCookies(fields []abi.Field) []abi.Field {
 	if len(x.cookies) == 0 {
 		return fields
 	}
+	if x.addSetCookies(); slices.ContainsFunc(fields, speaksToCaches) {
+		return forOneBuyer(fields)
+	}
+	x.addField("Cache-Control", "private")
+	return fields
+}
+
+func (x *Exchange) addSetCookies() {
 	for _, value := range x.cookies {
 		x.addField("Set-Cookie", value)
 	}
 	x.cookies = x.cookies[:0]
-	return forOneBuyer(fields)
 }
 
 // forOneBuyer returns an answer's fields such that no shared cache stores it. What they tell a browser's own cache stays.
@@ -94,6 +101,11 @@ func forOneBuyer(fields []abi.Field) []abi.Field {
 		return true
 	})
 	return append(fields, abi.Field{Name: "Cache-Control", Value: control})
+}
+
+func speaksToCaches(field abi.Field) bool {
+	name := strings.TrimRight(field.Name, " \t")
+	return strings.EqualFold(name, "Cache-Control") || overridesCacheControl(name)
 }
 
 // overridesCacheControl knows the fields that a CDN or a proxy obeys in its place, such as CDN-Cache-Control of RFC 9213.

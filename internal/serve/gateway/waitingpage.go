@@ -105,7 +105,7 @@ func (x *Exchange) tellToWait(p *page, id abi.Field) {
 		x.addField(WaitHeader, strconv.Itoa(int((expected+time.Second-1)/time.Second)))
 	}
 	x.addField("Cache-Control", "no-store")
-	x.addCookies(nil)
+	x.addSetCookies()
 	x.addField(id.Name, id.Value)
 	x.addField("Date", dateOf(time.Now()))
 	x.endAnswer(abi.Response{Status: waiting.status, Body: body}, nil)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -255,11 +256,9 @@ func homeOf(from sender) room.Home {
 	if len(from.key) > 0 {
 		return room.Home(crc32.ChecksumIEEE(from.key))
 	}
-	var home uint32
-	for _, b := range lobby.Subscriber(from.ip).As16() {
-		home = (home ^ uint32(b)) * 16777619 // FNV-1a, with nothing on the heap
-	}
-	return room.Home(home)
+	const odd = 0x9e3779b97f4a7c15
+	ip := lobby.Subscriber(from.ip).As16()
+	return room.Home((binary.BigEndian.Uint64(ip[:8])*odd + binary.BigEndian.Uint64(ip[8:])) * odd >> 32)
 }
 
 // placeOrHold is place, for a request that has entered here. One for a buyer who is in is tried until there is room, since late is better than thrown out.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -146,25 +147,28 @@ func TestBuyerWhoIsInIsHeldAndShutsTheDoor(t *testing.T) {
 }
 
 // BenchmarkWaitingRoom times requests on a kept connection, the client's system calls included, in turn with their like at a
-// function that has no room. The instance answers at once, and the refusal is the cheapest, for which no router is asked.
+// function that has no room. The instance answers at once, and a refusal asks no router. A flood's is not even encoded.
 func BenchmarkWaitingRoom(b *testing.B) {
 	on := manifest.WaitingRoom{On: true}
 	for _, c := range []struct {
-		name, field string
-		settings    manifest.WaitingRoom
-		forgets     bool
+		name, field    string
+		settings       manifest.WaitingRoom
+		forgets, flood bool
 	}{
 		{name: "no room"},
 		{name: "with a pass", settings: on},
 		{name: "getting a pass", settings: on, forgets: true},
 		{name: "poll", settings: notYet},
+		{name: "poll beside a flood's refusal", settings: notYet, flood: true},
 		{name: "poll for the page", settings: notYet, field: "Accept: text/html"},
 		{name: "drawing a place", settings: notYet, forgets: true},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			offices := [2]*boxOffice{newBoxOffice(b, c.settings), newBoxOffice(b, manifest.WaitingRoom{})}
 			first, _, cookie := offices[0].order()
-			if first.StatusCode != http.StatusOK {
+			if c.flood {
+				offices[1].front.door.shutUntil.Store(math.MaxInt64)
+			} else if first.StatusCode != http.StatusOK {
 				offices[1].front.gateway.GiveUp()
 			}
 			if c.forgets || !c.settings.On {
