@@ -50,7 +50,24 @@ The runs of 150 and 172 shared their two cores with other work, and so did the l
 
 ## Results
 
-RESULTS
+| Test bed | In order, of those over 1 s apart | Refused once in | Capacity used |
+|---|---|---|---|
+| Model, 17 sales with faults, four seeds: the worst | 99.89% | 0 | 95.4% |
+| Model, ten million buyers on 800 nodes, the busiest of 40 sites killed; one run | 99.996% | 0 | 99.4% |
+| One machine, `queue-16` with a quarter of its buyers; one run, in which a generator was 49 ms behind | 99.99% | 0 | 91.7% |
+
+`onsale-16` cannot run on ten cores, where it lost 49% with no room. A third of it, on six nodes, lost nothing with or without the room in three seeds each.
+
+`BenchmarkWaitingRoom` alternates with a function that has no room, on one core, three runs each. The instance answers at once, so no real function has a larger share.
+
+| Request | Beside | Times its cost |
+|---|---|---|
+| With a pass | A request | 1.03 to 1.05 |
+| That gets a pass | A request | 1.04 to 1.05; 1.06 while it copied the answer's fields |
+| A poll, for JSON or the page | A refusal | 0.94 to 0.95 |
+| A poll | A flood's refusal, which came later and is not even encoded | 1.04 |
+
+The last is a miss. The signature alone takes 0.35 µs of the 0.7, and a poll cannot do without it.
 
 ## What a cookie cannot do
 
