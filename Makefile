@@ -22,7 +22,7 @@ packages:
 	deploy/package/build.sh bin/forktree dist
 
 # The packages that run many clusters or servers, which take most of the time.
-LONG := /test/(access|bots|calls|conformance|e2e|exchanges|faults|images|install|kube|netns|ops|process|rehearse|room|servers|starts|upgrade|watch|web)$$
+LONG := /test/(access|affinity|bots|calls|conformance|e2e|exchanges|faults|images|install|kube|netns|ops|process|rehearse|room|servers|starts|upgrade|watch|web)$$
 LONG := $(LONG)|/plan/room$$|/lab/(bench|fleet|sim)$$|/runtime/(process|wasm)$$
 SUITE = go run ./internal/testkit/suite $(TEST_FLAGS)
 

@@ -99,7 +99,7 @@ func countedRevisions(record catalog.Function) (revisions []gateway.Revision) {
 	for _, r := range record.Revisions() {
 		inUse := r.Number == record.Main || r.Number == record.Canary.Revision
 		revisions = append(revisions, gateway.Revision{
-			Number: r.Number, Snapshot: r.Snapshot.ID().String(), InUse: inUse, Shared: r.Percent > 0, Metrics: r.Spec.Metrics,
+			Number: r.Number, Snapshot: r.Snapshot.ID().String(), InUse: inUse, Percent: r.Percent, Metrics: r.Spec.Metrics,
 		})
 	}
 	return revisions

@@ -189,6 +189,13 @@ func TestPageGetsItsOwnScriptDuringASplit(t *testing.T) {
 			return nil
 		})
 	}
+	for _, gateway := range slices.Repeat(gateways, 5) { // for pages that were loaded before the split
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway+"/function/cart/app-first.js", nil)
+		request.Header.Set("Sec-Fetch-Dest", "script")
+		if response, err := http.DefaultClient.Do(request); err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("a script with no cookie: %v, %v", response, err)
+		}
+	}
 	var onSecond []*buyer
 	for i := range 200 {
 		b := newBuyer()

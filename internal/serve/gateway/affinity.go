@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -86,12 +87,27 @@ func (f *Function) bondOf(x *Exchange, spec *manifest.Function) *route.Bond {
 			b.Instance = instance
 		}
 	}
-	if r := known.numbered(revision); known.split && r != nil && r.Shared {
-		b.Revision, b.Snapshots = revision, [2]string{r.Snapshot, r.former}
+	if r := known.sideOf(revision, x.encoded); r != nil {
+		b.Revision, b.Snapshots = r.Number, [2]string{r.Snapshot, r.former}
 	} else if !b.Affine {
 		return nil
 	}
 	return b
+}
+
+// sideOf returns the side of a split that a request is tied to, if any. A script or a style sheet with no cookie is
+// for a page from before the split, or from a cache, which is most likely of the larger side, or else of the older.
+func (r *revisions) sideOf(number int64, request []byte) *revision {
+	if !r.split {
+		return nil
+	}
+	if named := r.numbered(number); named != nil && named.Percent > 0 {
+		return named
+	}
+	if kind := string(abi.RequestField(request, []byte("Sec-Fetch-Dest"))); kind != "script" && kind != "style" {
+		return nil
+	}
+	return new(slices.MaxFunc(r.all, func(a, b revision) int { return cmp.Or(a.Percent-b.Percent, cmp.Compare(b.Number, a.Number)) }))
 }
 
 func (r *revisions) numbered(number int64) *revision {
@@ -104,7 +120,7 @@ func (r *revisions) numbered(number int64) *revision {
 // numberOf prefers a revision that has traffic, since two may have one snapshot. It is 0 if this node has yet to hear of it.
 func (r *revisions) numberOf(snapshot string) (number int64) {
 	for _, r := range r.all {
-		if (r.Snapshot == snapshot || r.former == snapshot) && (number == 0 || r.Shared) {
+		if (r.Snapshot == snapshot || r.former == snapshot) && (number == 0 || r.Percent > 0) {
 			number = r.Number
 		}
 	}

@@ -17,7 +17,7 @@ type Revision struct {
 	Number   int64
 	Snapshot string
 	InUse    bool   // it is the main one, or the other side of a split
-	Shared   bool   // it has a share of the traffic
+	Percent  int    // of the traffic
 	Metrics  string // as in its manifest
 }
 
@@ -52,7 +52,7 @@ func (f *Function) SetRevisions(listed []Revision, outgoingMetrics ...string) {
 				r.former = old[at].Snapshot
 			}
 		}
-		next.split = next.split || l.Shared && slices.ContainsFunc(next.all, func(o revision) bool { return o.Shared && o.Snapshot != l.Snapshot })
+		next.split = next.split || l.Percent > 0 && slices.ContainsFunc(next.all, func(o revision) bool { return o.Percent > 0 && o.Snapshot != l.Snapshot })
 		next.all = append(next.all, r)
 		if l.InUse && l.Metrics != "" {
 			next.hidden = append(next.hidden, manifest.CanonicalPath(l.Metrics))
