@@ -227,8 +227,9 @@ func (n *node) openDepot() (*depot.Depot, error) {
 		Shortcuts: func(id snapshot.ID, unpublished ...snapshot.Manifest) depot.Shortcuts {
 			return publish.Shortcuts(n.catalog.View(), n.Name, id, unpublished)
 		},
-		IdleCores: func() float64 { return *n.loop.idleCores.Load() },
-		Changed:   n.loop.copiesChanged, Event: n.events.Add, Log: n.Log, Hooks: hooks,
+		IdleCores:   func() float64 { return *n.loop.idleCores.Load() },
+		SharesCores: func() bool { return neighbours(n.catalog.View().Members, n.Name) > 0 },
+		Changed:     n.loop.copiesChanged, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})
 	if err != nil {
 		return nil, err

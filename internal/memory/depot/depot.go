@@ -56,6 +56,8 @@ type Config struct {
 
 	// IdleCores, if set, says how many a deploy can have without taking any from requests.
 	IdleCores func() float64
+	// SharesCores, if set, says whether other nodes run on them too.
+	SharesCores func() bool
 
 	// Keys open stored copies, and the first encrypts them. None may be kept in Dir.
 	Keys []snapshot.Key

@@ -158,7 +158,7 @@ func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.
 		}
 	}
 	if len(patches) > 0 {
-		w.SetUncached(true)
+		w.Uncache()
 		d.patchSink(ctx, order{manifest: m}, w, patches...)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/memory/snapshot"
@@ -36,7 +35,7 @@ type Saved struct {
 type Watch struct {
 	Wrote func(done, total int64) // bytes of the stored copy
 	// Offered is called at most once, when other nodes can fetch the snapshot and its patches. Its stored copy
-	// has its space by then, but may yet fail. Back is not set.
+	// has its space by then, but may yet fail.
 	Offered func(Saved)
 }
 
@@ -57,7 +56,6 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 	if former.Manifest.Runtime == contents.Runtime && former.Manifest.Chunks() > 0 {
 		s.basis, release = d.basisFor(former)
 		seal = s.basis.spool.Seal
-		s.patched.Store(true)
 	}
 	s.seal = sync.OnceValues(func() (*snapshot.Sealed, error) { return seal(ctx, contents) })
 	written := make(chan struct{})
@@ -73,40 +71,41 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 			s.warn(ctx, s.saveDiffs(ctx, former, forward, back))
 		}
 	}()
-	var saved Saved
-	var offering sync.WaitGroup
+	saved := Saved{Back: sync.OnceValue(func() *snapshot.Manifest { return <-back })}
 	sealed, err := s.seal()
 	if err == nil {
-		err = d.writeSealed(ctx, sealed, &s.patched, sync.OnceFunc(func() {
+		// The patches come first, since the second copy waits for them, and that takes longer than this one.
+		err = d.writeSealed(ctx, sealed, sync.OnceValue(func() (patched bool) {
 			close(s.claimed)
-			offering.Go(func() {
-				saved.Snapshot = sealed.Manifest()
-				if len(contents.Layers) > 0 {
-					saved.List = s.savePatch(ctx, sealed.List())
-				}
-				if saved.Forward = <-forward; watch.Offered != nil {
-					watch.Offered(saved)
-				}
-			})
+			saved.Snapshot = sealed.Manifest()
+			if len(contents.Layers) > 0 {
+				saved.List = s.savePatch(ctx, sealed.List())
+			}
+			if saved.Forward = <-forward; watch.Offered != nil {
+				watch.Offered(saved)
+			}
+			return saved.Forward != nil
 		}), watch.Wrote)
 	}
 	if err != nil {
 		close(s.failed)
 		<-back // until then the contents may be read
-	}
-	if offering.Wait(); err != nil {
 		return Saved{}, err
 	}
-	saved.Back = sync.OnceValue(func() *snapshot.Manifest { return <-back })
 	return saved, nil
 }
 
-// onIdleCores keeps sealing from taking the cores of a sale. It gets a quarter however busy they are, or old data would be sold for long.
+// onIdleCores keeps sealing from taking the cores of a sale. It gets some however busy they are, or old data would be sold for long.
+// A node that has its machine to itself gives more, since its requests can go to other machines.
 func (d *Depot) onIdleCores(ctx context.Context) context.Context {
 	if d.config.IdleCores == nil {
 		return ctx
 	}
-	return snapshot.WithWorkers(ctx, max(2, cores.All()/4, int(math.Ceil(d.config.IdleCores()*2/3))))
+	least, idle := cores.All()/2, d.config.IdleCores()
+	if d.config.SharesCores != nil && d.config.SharesCores() {
+		least, idle = least/2, idle*2/3
+	}
+	return snapshot.WithWorkers(ctx, max(2, least, int(math.Ceil(idle))))
 }
 
 // A saving is one call of SaveAfter.
@@ -116,7 +115,6 @@ type saving struct {
 	seal  func() (*snapshot.Sealed, error)
 	// One is closed once the snapshot has its space on the disk, or cannot be stored. No patch is written before.
 	claimed, failed chan struct{}
-	patched         atomic.Bool // the snapshot will travel as a patch, as far as is known
 }
 
 func (s *saving) warn(ctx context.Context, err error) {
@@ -144,7 +142,6 @@ func (s *saving) savePatch(ctx context.Context, patch snapshot.Contents) *snapsh
 func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back chan<- *snapshot.Manifest) error {
 	base, err := s.basis.await(ctx)
 	if err != nil {
-		s.patched.Store(false)
 		return err
 	}
 	sealed, err := s.seal()
@@ -153,7 +150,6 @@ func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back cha
 	}
 	diff, err := base.Diff(ctx, sealed)
 	if diff == nil {
-		s.patched.Store(false)
 		return err
 	}
 	forward <- s.savePatch(ctx, diff.Forward())
@@ -167,18 +163,18 @@ func (s *saving) saveDiffs(ctx context.Context, former Former, forward, back cha
 	return err
 }
 
-// writeSealed calls claimed once the copy needs no more space.
-func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, patched *atomic.Bool, claimed func(),
-	progress func(done, total int64)) error {
+// writeSealed calls claimed once the copy needs no more space. That says whether the snapshot will travel as a patch.
+func (d *Depot) writeSealed(ctx context.Context, sealed *snapshot.Sealed, claimed func() (patched bool), progress func(done, total int64)) error {
 	defer sealed.DropPayloads()
 	defer d.offer(sealed)()
 	m := sealed.Manifest()
 	var mu sync.Mutex // guards done, and keeps the reports in order
 	var done int64
 	err := d.write(ctx, m, nil, func(ctx context.Context, w *snapshot.Writer) error {
-		claimed()
+		if claimed() {
+			w.Uncache()
+		}
 		return sealed.WriteTo(ctx, w, func(bytes int) {
-			w.SetUncached(patched.Load())
 			mu.Lock()
 			defer mu.Unlock()
 			was := done

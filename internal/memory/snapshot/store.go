@@ -211,7 +211,7 @@ type Writer struct {
 	file     *os.File
 	cipher   cipher.AEAD // nil for a copy in the clear
 	reserve  int64       // bytes that the copy had to leave free
-	uncached atomic.Bool // see SetUncached
+	uncached atomic.Bool // see Uncache
 
 	mu       sync.Mutex // guards the fields below
 	head     []byte     // up to the end of the table, which grows with each chunk
@@ -329,9 +329,9 @@ func (w *Writer) writeAt(i int, sealed []byte, offset int64) error {
 	return err
 }
 
-// SetUncached is for a copy that will not be read soon. It then leaves the page cache as it reaches the disk, so the
+// Uncache is for a copy that will not be read soon. From now on it leaves the page cache as it reaches the disk, so the
 // same few pages serve again. A virtual machine may supply new ones at a seventh of its disk's speed.
-func (w *Writer) SetUncached(uncached bool) { w.uncached.Store(uncached) }
+func (w *Writer) Uncache() { w.uncached.Store(true) }
 
 // uncache frees the cached pages of a file's first bytes, but for those that the disk has yet to take.
 func uncache(file *os.File, bytes int64) {
