@@ -13,13 +13,18 @@ type crew struct {
 }
 
 func newCrew(nodes int, rules Rules) *crew {
-	c := &crew{now: time.Second}
+	c := silentCrew(nodes, rules)
+	c.pass(time.Second)
+	return c
+}
+
+func silentCrew(nodes int, rules Rules) *crew {
+	c := &crew{now: time.Minute}
 	rules.Nodes, rules.Idle = nodes, time.Minute
 	for i := range nodes {
 		c.rooms = append(c.rooms, New(rand.New(rand.NewPCG(uint64(i), 0))))
 		c.rooms[i].SetRules(c.now, epoch+c.now, rules)
 	}
-	c.pass(time.Second)
 	return c
 }
 
@@ -194,6 +199,20 @@ func TestNumbersThatAreDrawnBetweenTwoLeadsAreCounted(t *testing.T) {
 	draw()
 	c.rooms = c.rooms[1:]
 	if c.pass(time.Second); c.rooms[0].Outlook(c.now).Waiting != 200 {
+		t.Errorf("got %+v", c.rooms[0].Outlook(c.now))
+	}
+}
+
+func TestNumbersThatAreDrawnBeforeThePlannerKnowsTheRoomAreCounted(t *testing.T) {
+	c := silentCrew(3, Rules{Opens: epoch + time.Hour})
+	for range 5 {
+		for node := 1; node < 3; node++ {
+			c.action(node, Badge{}, 1)
+			c.rooms[node].Tell(c.now, NodeToPlanner) // which the planner drops
+		}
+	}
+	c.rooms[1].Hear(c.now, "planner", PlannerToNode, &Word{})
+	if c.pass(time.Second); c.rooms[0].Outlook(c.now).Waiting != 10 {
 		t.Errorf("got %+v", c.rooms[0].Outlook(c.now))
 	}
 }

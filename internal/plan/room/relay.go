@@ -67,8 +67,10 @@ type level struct {
 	sum, told Tally
 	moved     []uint64 // replaced, never changed
 	toldAt    time.Duration
-	orderedAt time.Duration // of the last word from above
+	orderedAt time.Duration // of the last word from above, or of the room's beginning
 	counted   int64         // of the numbers that were drawn, by then or by this node itself
+	offered   int64         // of those, the ones told since a first word
+	ordered   bool
 	below     map[string]*child
 }
 
@@ -114,6 +116,9 @@ func (r *Room) Tell(now time.Duration, link Link) Word {
 	}
 	if link == LeadToPlanner {
 		return Word{State: r.state}
+	}
+	if l.ordered {
+		l.offered = l.sum.Drawn
 	}
 	w.State, w.Tally, w.Moved, w.Unheard = r.state, l.sum, l.moved, l.sum.Drawn-l.counted
 	return w
@@ -163,7 +168,10 @@ func (r *Room) Hear(now time.Duration, from string, link Link, w *Word) {
 	}
 }
 
-func (l *level) noteOrder(now time.Duration) { l.orderedAt, l.counted = now, l.told.Drawn }
+func (l *level) noteOrder(now time.Duration) {
+	// The first word may come from a planner that has only now heard of the function, and dropped what it was told before.
+	l.orderedAt, l.counted, l.ordered = now, max(l.counted, l.offered), true
+}
 
 // merged is m, with every number that the other account knows to have been drawn.
 func (m Mark) merged(other Mark) Mark {

@@ -69,6 +69,9 @@ func New(random *rand.Rand) *Room { return &Room{random: random} }
 
 // SetRules also takes the time since 1970 that the nodes agree on. Call it about as often as Tell.
 func (r *Room) SetRules(now, sinceEpoch time.Duration, rules Rules) {
+	if r.rules.Nodes == 0 {
+		r.levels[ofNode].orderedAt, r.levels[ofSite].orderedAt = now, now
+	}
 	rules.Nodes = max(rules.Nodes, 1)
 	r.rules, r.epoch = rules, sinceEpoch-now
 }
