@@ -33,6 +33,7 @@ Read these first, in this order.
 - [cheap-calls](cheap-calls.md): a call in memory, with HTTP and without, and what an instance with a queue gets done
 - [fewer-hops](fewer-hops.md): why full nodes passed their buyers round, and clones that lived for 200 ms
 - [near-calls](near-calls.md): gathering a chain of calls on few nodes
+- [calls-between-queues](calls-between-queues.md): where a chain's time goes, and why a call leaves a full node
 - [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops. **Partly superseded** by clone-contract-go: loops are no longer judged, and no timer fires early
 - [old-generation](old-generation.md): every Go instance collects garbage, and a clone leaves the snapshot's heap alone
 - [garbage](garbage.md): a clone never collects, and is reborn instead. **Superseded** by old-generation

@@ -37,6 +37,17 @@ outlasted the time that we had allowed them, and left no figures. So the seeds a
 
 **The targets of 6%, 6% and 1% are missed.** The shop's loss follows the cores. Where they were over 75% busy, a quarter or more of it came before the kill.
 
+## On machines
+
+[The first runs](../measurements/shop-32-on-machines-0.4.md) did not show a gain, so we ran `shop-32` with and without gathering, on the same 32 machines and seed. It had by then ceased to load images in a ramp. One run each:
+
+| | Lost in all, % | Without dead nodes | Checkouts, likewise | Their typical time, ms | Calls to `seats` that took a hop after the kill, % |
+|---|---|---|---|---|---|
+| Spread | 2.2 | 1.5 | 18 | 165 | 100 |
+| **Gathered** | 0.94 | 0.26 | 2.5 | 128 | 45 to 59 |
+
+So it stays. [Each link's time](calls-between-queues.md) agrees: spread, a checkout holds its lane 15 ms longer, and that is enough for the lanes to run out.
+
 ## What failed
 
 - **Copies for a chain that has just woken** took the cores from its starts: the simulated `chain-wake-12` lost 4.9% for 0.3%. They now wait for 750 ms of traffic, and for idle cores.

@@ -56,6 +56,10 @@ With a mean of 5 ms and a slowest 1% of 50, at 92% of what six instances can ser
 
 **Servers gain nothing.** A request that is written to a server cannot be taken back. One with several lanes has its next requests anyway.
 
+## On machines
+
+`site-lost-800` at 16%, on 32 machines, lost 0.37% in one run at b921ba2e, where the limit is 0.26%. [It had lost 3.4%](../measurements/shop-32-on-machines-0.4.md). Those were other machines, and other changes lie between, so not all of that is this one's.
+
 ## What stands in the way
 
 A request costs about 0.45 ms of these cores, and they never got over 90% busy. A profile gives the guest 24 points, its page faults 4, the rest of the worker 9, the nodes 27 and the lab 14, and each is flat.

@@ -30,3 +30,16 @@ These were tried in the simulator, with samples that make calls, which it otherw
 | One start at a time, always | 0.9 | 3.6 |
 
 Only the last helps much, and it would slow every ramp. We had guessed that the order of the starts was the cause.
+
+## One real start, step by step
+
+On ten cores, in a run that lost 4.2%. Times are ms from the first buyer, who started the first checkout.
+
+| | The last link | The fourth | The third | The second | The checkout |
+|---|---|---|---|---|---|
+| Its first start | 15 | 12 | 12 | 6 | 0 |
+| Ready | 31 | 52 | 91 | 138 | 202 |
+| Ready, if forks, plans and hops took no time | 10 | 30 | 60 | 100 | 150 |
+
+The first buyer is answered 55 ms later, and so is just late. Twenty more wait by then, and each instance takes 60 to 80 ms for one. Even the last row leaves a first wave only 50 ms,
+so 1% needs an instance that serves before it has passed its sample, or one that never stopped. The contract for clones rules out the first. The second is what `min` is for.
