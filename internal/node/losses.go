@@ -42,22 +42,28 @@ func (n *node) readForReport() losses.Node {
 	view := n.catalog.View()
 	reading := losses.Node{
 		Cores: n.loop.machine.Count(), IdleCores: *n.loop.idleCores.Load(), RoomFree: n.loop.shared.Room.Free(),
-		Draining: n.drainer.reached(rules.Replacing), Functions: map[string]losses.Function{},
+		Draining: n.drainer.reached(rules.Replacing),
 	}
 	for _, m := range view.Members {
 		reading.Members = append(reading.Members, m.Name)
 	}
-	for _, f := range *n.loop.functions.Load() {
-		record, deployed := view.Functions[f.name]
-		endings := f.front.Endings()
-		r := losses.Function{FunctionReading: f.read(record.Spec), Deadline: record.Spec.Deadline, Executed: f.pool.Status().Executed, Counts: losses.Counts{
-			Real: endings.Real, Rehearsed: endings.Rehearsed, Errors: endings.Errors, RateLimited: int64(f.front.Counters().RateLimited),
-			Timed: endings.Timed, Waited: endings.Waited.Microseconds(), Ran: endings.Ran.Microseconds(),
-		}}
-		if deployed {
-			r.Stream = losses.StreamOf(f.name, record.Deletions)
+	reading.Functions = func(yield func(*losses.Function) bool) {
+		var r losses.Function
+		for _, f := range *n.loop.functions.Load() {
+			record, deployed := view.Functions[f.name]
+			endings, queue := f.front.Endings(), f.front.RoomCounters()
+			r = losses.Function{
+				Name: f.name, Deletions: record.Deletions, Deleted: !deployed, Deadline: record.Spec.Deadline, FunctionReading: f.read(&record.Spec),
+				Counts: losses.Counts{
+					Real: endings.Real, Rehearsed: endings.Rehearsed, Errors: endings.Errors, RateLimited: int64(f.front.Counters().RateLimited),
+					Timed: endings.Timed, Waited: endings.Waited.Microseconds(), Ran: endings.Ran.Microseconds(),
+					Lined: int64(queue.Queued), Passes: int64(queue.Admitted), Stood: queue.Waited.Milliseconds(),
+				},
+			}
+			if !yield(&r) {
+				return
+			}
 		}
-		reading.Functions[f.name] = r
 	}
 	return reading
 }

@@ -42,21 +42,21 @@ func (n *node) readForRehearsal(functions []string) rehearsal.Reading {
 	}
 	for _, f := range *n.loop.functions.Load() {
 		if slices.Contains(functions, f.name) {
-			reading.Functions[f.name] = f.read(view.Functions[f.name].Spec)
+			reading.Functions[f.name] = f.read(new(view.Functions[f.name].Spec))
 		}
 	}
 	return reading
 }
 
 // read gives what a diagnosis goes by.
-func (f *function) read(spec manifest.Function) rehearsal.FunctionReading {
+func (f *function) read(spec *manifest.Function) rehearsal.FunctionReading {
 	status, counters, ceiling := f.pool.Status(), f.front.Counters(), f.knownCeiling.Load()
 	r := rehearsal.FunctionReading{
 		Quota: spec.Quota, Calls: spec.Calls, Hosts: slices.Concat(spec.AllowHosts, spec.Databases),
 		Rights: status.Rights, Ready: status.Ready, Starting: status.Live - status.Ready, Queued: status.Queued,
 		Arriving: status.Copy == plan.Arriving, Full: ceiling != nil && status.Live >= *ceiling, Failure: status.LastFailure,
 		UsedCores: status.Usage.Cores, StartTime: status.StartTime, RunTime: f.pool.RunTime(), Places: status.Ready * spec.Lanes(),
-		Hold: status.Service,
+		Hold: status.Service, Executed: status.Executed,
 		Counters: rehearsal.Counters{
 			Entered: counters.Entered, Answered: counters.Answered, Dropped: counters.Refused + counters.Failed,
 			Failed: counters.Failed, Time: counters.RequestTime,

@@ -19,6 +19,7 @@ import (
 	"github.com/forktree/forktree/internal/control/losses"
 	"github.com/forktree/forktree/internal/control/rehearsal"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
@@ -210,5 +211,34 @@ func TestAnImageThatAPatchCompletesHasAParent(t *testing.T) {
 			}
 			return nil
 		})
+	}
+}
+
+func TestAWaitingRoomShowsInTheDashboardTheReportAndTheLog(t *testing.T) {
+	t.Parallel()
+	needTool(t, "chromium", "chromium")
+	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
+	fn, module := wasmtest.Unruly(t)
+	fn.Name, fn.WaitingRoom = "shop", manifest.DefaultWaitingRoom
+	fn.WaitingRoom.Opens = time.Now().Add(time.Hour)
+	clustertest.Deploy(t, cluster, fn, module, "s0-n0")
+	buyers := &till{ids: map[int][]string{}}
+	clustertest.Eventually(t, func() error {
+		for range 7 - len(buyers.ids[http.StatusTooManyRequests]) {
+			buyers.buy(t, cluster.Nodes[0], "")
+		}
+		if len(buyers.ids[http.StatusTooManyRequests]) < 7 {
+			return fmt.Errorf("buyers got %v", buyers.ids)
+		}
+		return nil
+	})
+	link, err := cluster.Client("s0-n0").DashboardLink(t.Context())
+	must(t, err)
+	openBrowser(t, cluster.Nodes[0].ControlURL(), link).awaitText("figures", "7in the waiting room, 0 let in; it is not open yet")
+	if r := asJSON[losses.Report](t, cluster, "report", "shop"); r.Queued != 7 || r.Offered != 0 {
+		t.Error(r.Text())
+	}
+	if r := asJSON[loggedRequest](t, cluster, "request", buyers.ids[http.StatusTooManyRequests][0]); r.Outcome != "waiting" || r.Cause != "waiting" {
+		t.Errorf("a buyer in the queue is %+v", r)
 	}
 }

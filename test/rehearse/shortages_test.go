@@ -1,8 +1,10 @@
 package rehearse
 
 import (
+	"encoding/json"
 	"net/url"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,7 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/cli/local"
+	"github.com/forktree/forktree/internal/control/losses"
 	"github.com/forktree/forktree/internal/control/rehearsal"
+	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
 // slow lets an instance answer five requests a second.
@@ -32,7 +36,19 @@ func (s shop) overload(path string, want rehearsal.Cause, advice string) rehears
 	if page, err := os.ReadFile(report.Page); err != nil || !strings.Contains(string(page), report.Findings[0].Title()) {
 		s.t.Errorf("the page does not name it (%v)", err)
 	}
+	s.mustAgree(want)
 	return report.Findings[0]
+}
+
+// mustAgree has the nodes' own record of the load name the same cause.
+func (s shop) mustAgree(want rehearsal.Cause) {
+	cmd := exec.CommandContext(s.t.Context(), clustertest.Binary(s.t), "report", "shop", "--rehearsals", "--json")
+	cmd.Env = s.environment()
+	out, err := cmd.Output()
+	var report losses.Report
+	if err != nil || json.Unmarshal(out, &report) != nil || report.RanOut != want {
+		s.t.Errorf("`forktree report` should name %s too (%v):\n%s", want, err, report.Text())
+	}
 }
 
 func TestShortOfQuota(t *testing.T) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -41,7 +42,17 @@ type FunctionGlance struct {
 
 	Readiness readiness.Node `json:"readiness,omitzero"`
 
+	Queue *QueueGlance `json:"queue,omitempty"` // nil without a waiting room
+
 	ScaleOuts []ScaleOutGlance `json:"scale_outs,omitempty"` // that it planned lately
+}
+
+// A QueueGlance is a waiting room in the whole fleet, as one node sees it.
+type QueueGlance struct {
+	Closed  bool `json:"closed,omitempty"`
+	Waiting int  `json:"waiting"`
+	Active  int  `json:"active"`
+	Seconds int  `json:"seconds"` // that a newcomer would wait; 0 if that is not known
 }
 
 // An ImageGlance is a node's place in the fork tree.
@@ -92,6 +103,9 @@ func (s *Server) glance(function string) *Glance {
 				fg.Image = &ImageGlance{Percent: 100 * image.Have / image.Total, Lazy: image.Lazy, Standby: image.Standby || image.Ahead, FromDisk: image.FromDisk}
 				fg.Image.Source = mainSource(image, stats.BytesReceived)
 			}
+		}
+		if q := f.Room; q.On {
+			fg.Queue = &QueueGlance{q.Closed, q.Waiting, q.Active, int(math.Ceil(q.Wait.Seconds()))}
 		}
 		fg.Readiness = f.Readiness
 		fg.Orphan, fg.ScaleOuts = s.digest.read(s.config, name, id.String())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -31,13 +32,14 @@ type fake struct {
 
 func newFake(t testing.TB, name string, at int64) *fake {
 	f := &fake{TB: t, name: name, dir: t.TempDir(), node: Node{Cores: 8, IdleCores: 6, RoomFree: 4, Members: []string{"a", "b"}}}
+	f.node.Functions = slices.Values([]*Function{&f.shop})
 	f.restart(at)
 	return f
 }
 
 func (f *fake) restart(at int64) {
 	f.Recorder, f.at = Open(f.dir), at
-	f.shop = Function{Stream: StreamOf("shop", 0), Deadline: 250 * ms}
+	f.shop = Function{Name: "shop", Deadline: 250 * ms}
 	f.shop.FunctionReading = rehearsal.FunctionReading{Quota: 10, Rights: 5, Ready: 1, RunTime: 20 * ms}
 }
 
@@ -49,7 +51,6 @@ func (f *fake) pass(seconds, requests int64, outcome score.Outcome, lost int64) 
 		f.shop.Entered, f.shop.Answered, f.shop.Dropped = f.shop.Entered+uint64(requests), f.shop.Answered+uint64(requests-lost), f.shop.Dropped+uint64(lost)
 		f.shop.Time += time.Duration(requests) * f.shop.RunTime
 		f.at++
-		f.node.Functions = map[string]Function{"shop": f.shop}
 		if err := f.Record(time.Unix(f.at, 0), f.node); err != nil {
 			f.Fatal(err)
 		}
@@ -158,6 +159,24 @@ func TestItSaysWhatItLacks(t *testing.T) {
 	}
 }
 
+func TestADormantFunctionLeavesNoRecordAndItsNodesRoomCounts(t *testing.T) {
+	a, b := newFake(t, "a", start), newFake(t, "b", start)
+	b.shop.Ready = 9
+	b.calm(10, 0)
+	b.restart(b.at) // killed, with its instances
+	b.shop.Ready = 0
+	b.calm(7200, 0)
+	if files, _ := filepath.Glob(b.dir + "/*/*shop*"); len(files) != 1 {
+		t.Errorf("it has written %q", files)
+	}
+	a.node.RoomFree = 0
+	a.calm(20, 5)
+	a.pass(1, 100, score.Refused, 50)
+	if r := report(t, start, a.at, a, b); r.RanOut != rehearsal.Unknown { // neither the quota nor the room
+		t.Error(r.Text())
+	}
+}
+
 func TestCountsWaitForADiskThatFails(t *testing.T) {
 	a := newFake(t, "a", start)
 	a.dir += "/record"
@@ -167,7 +186,7 @@ func TestCountsWaitForADiskThatFails(t *testing.T) {
 	a.restart(start)
 	a.shop.Real[score.Failed] = 7
 	a.at++
-	if a.Record(time.Unix(a.at, 0), Node{Functions: map[string]Function{"shop": a.shop}}) == nil {
+	if a.Record(time.Unix(a.at, 0), a.node) == nil {
 		t.Fatal("it wrote into a file as into a folder")
 	}
 	if r := report(t, start, a.at, a); r.Complete || r.Missing[0].Reason != "disk" {

@@ -77,7 +77,7 @@ func (r *Recorder) Summarize(ctx context.Context, q Query) (sum Summary) {
 		if lost[score.Good] = 0; lost.Offered() > 0 {
 			sum.Spans = append(sum.Spans, Span{At: s.at, From: s.at, Lost: lost})
 		}
-		if lost.Offered() >= worst {
+		if lost.Offered() >= worst && s.deadline > 0 {
 			worst, sum.Deadline = lost.Offered(), micros(s.deadline)
 		}
 	}
@@ -153,8 +153,8 @@ func join(spans []Span, together func(last, next Span) bool) []Span {
 	return joined
 }
 
-// Recall returns the node's pulse and then each stream's sample, for each of some rising seconds. A record is empty where
-// there is none. Counters run from some moment before the first second.
+// Recall returns the node's pulse and then each stream's sample, for each of some rising seconds. A pulse is empty where
+// the node did not run. Counters run from some moment before the first second.
 func (r *Recorder) Recall(streams []string, seconds []int64) (records [][]byte) {
 	wanted := func(from, to time.Time) bool {
 		i, _ := slices.BinarySearch(seconds, from.Unix()-deadAfter)
@@ -179,7 +179,11 @@ func (r *Recorder) Recall(streams []string, seconds []int64) (records [][]byte) 
 		fill(1 << 62)
 	}
 	var p, lastPulse pulse
-	follow(0, pulseStream, func(b []byte) (int64, error) { err := p.decode(b); return p.at, err }, func() { lastPulse = p }, func(second int64) []byte {
+	var began int64
+	runBegan := map[int64]int64{} // by second
+	keepPulse := func() { lastPulse, began = p, max(began, p.first*p.at) }
+	follow(0, pulseStream, func(b []byte) (int64, error) { err := p.decode(b); return p.at, err }, keepPulse, func(second int64) []byte {
+		runBegan[second] = began
 		if second-lastPulse.at > deadAfter || lastPulse.last != 0 && second > lastPulse.at {
 			return nil
 		}
@@ -192,9 +196,9 @@ func (r *Recorder) Recall(streams []string, seconds []int64) (records [][]byte) 
 			s.addCounters(&last, 1)
 			last, last.Counts = s, Counts{}
 		}
-		follow(1+i, stream, func(b []byte) (int64, error) { err := decode(b); return s.at, err }, keep, func(int64) []byte {
-			if last.at == 0 {
-				return nil
+		follow(1+i, stream, func(b []byte) (int64, error) { err := decode(b); return s.at, err }, keep, func(second int64) []byte {
+			if last.at < runBegan[second] || second-last.at > 3600+deadAfter { // any other state is recorded at each start, and each hour
+				last.state, last.usedCores = state{}, 0
 			}
 			return last.encode()
 		})

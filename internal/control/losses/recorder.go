@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -25,11 +26,12 @@ const (
 
 // A Function is one on a node. Its counters and Counts are since the node started.
 type Function struct {
-	Stream string // see StreamOf; empty while it is deleted
+	Name      string
+	Deletions int // of earlier ones of its name
+	Deleted   bool
 	rehearsal.FunctionReading
 	Counts
 	Deadline time.Duration
-	Executed uint64
 }
 
 // StreamOf names a function's records, apart from those of earlier ones of its name.
@@ -41,7 +43,7 @@ type Node struct {
 	RoomFree         int
 	Draining         bool
 	Members          []string
-	Functions        map[string]Function
+	Functions        iter.Seq[*Function] // which may each be overwritten by the next
 }
 
 // A Recorder is one node's record. Only one goroutine may call Record and End.
@@ -84,12 +86,14 @@ func (r *Recorder) End(now time.Time, n Node) error { return r.record(now, now.U
 
 func (r *Recorder) record(now time.Time, at int64, n Node, last bool) (err error) {
 	busy := false
-	for name, f := range n.Functions {
-		if r.functions[name] == nil {
-			r.functions[name] = &recorded{}
+	for f := range n.Functions {
+		before := r.functions[f.Name]
+		if before == nil {
+			before = &recorded{}
+			r.functions[f.Name] = before
 		}
-		err = cmp.Or(err, r.recordFunction(now, at, f, r.functions[name]))
-		busy = busy || r.functions[name].busy
+		err = cmp.Or(err, r.recordFunction(now, at, f, before))
+		busy = busy || before.busy
 	}
 	p := pulse{
 		at: at, cores: thousandths(n.Cores), idleCores: thousandths(n.IdleCores), roomFree: int64(n.RoomFree), draining: flag(n.Draining),
@@ -120,20 +124,31 @@ func missingFrom(now, before []string) []string {
 	return slices.DeleteFunc(slices.Clone(before), func(name string) bool { return slices.Contains(now, name) })
 }
 
-func (r *Recorder) recordFunction(now time.Time, at int64, f Function, before *recorded) error {
-	totals := sampleOf(f)
-	s := totals
-	s.at, s.Errors = at, maps.Clone(s.Errors)
-	s.add(before.totals.Counts, -1)
-	s.addCounters(&before.totals, -1)
-	busy := s.entered > 0 || s.outcomes(true).Offered() > 0 || s.RateLimited > 0 || s.queued > 0 || f.Executed != before.executed
-	if f.Stream != "" && (busy || before.busy || s.state != before.totals.state || r.disk.Begins(now, f.Stream)) {
-		if err := r.disk.Append(now, f.Stream, s.encode()); err != nil {
-			return err
+func (r *Recorder) recordFunction(now time.Time, at int64, f *Function, before *recorded) error {
+	totals, was := sampleOf(f), &before.totals
+	busy := totals.entered != was.entered || totals.Real != was.Real || totals.Rehearsed != was.Rehearsed || totals.RateLimited != was.RateLimited ||
+		totals.Lined != was.Lined || totals.queued > 0 || f.Executed != before.executed
+	if !f.Deleted && (busy || before.busy || !totals.dormant() || !was.dormant()) {
+		stream := StreamOf(f.Name, f.Deletions)
+		if busy || before.busy || totals.state != was.state || r.disk.Begins(now, stream) {
+			if err := r.disk.Append(now, stream, totals.since(was, at).encode()); err != nil {
+				return err
+			}
 		}
 	}
 	*before = recorded{totals, f.Executed, busy}
 	return nil
+}
+
+// since turns totals into a sample.
+func (s sample) since(was *sample, at int64) *sample {
+	s.at, s.Errors = at, maps.Clone(s.Errors)
+	s.add(was.Counts, -1)
+	s.addCounters(was, -1)
+	if s.Lined < 0 || s.Passes < 0 { // the waiting room is a new one
+		s.Lined, s.Passes, s.Stood = s.Lined+was.Lined, s.Passes+was.Passes, s.Stood+was.Stood
+	}
+	return &s
 }
 
 // await returns once a second has been recorded, or should have been. It returns why the last write failed, if it did.

@@ -39,6 +39,11 @@ type Report struct {
 	MeanWaitMS    float64 `json:"mean_wait_ms"`
 	MeanHandlerMS float64 `json:"mean_handler_ms"`
 
+	// A waiting room's answers are no part of Offered, unless the request was tried and refused.
+	Queued     int64   `json:"queued,omitempty"` // buyers who got a place
+	Admitted   int64   `json:"admitted,omitempty"`
+	MeanQueueS float64 `json:"mean_queue_s,omitempty"` // of the admitted
+
 	Complete bool      `json:"complete"` // nothing is Missing
 	Missing  []Missing `json:"missing"`
 	Notes    []string  `json:"notes"`
@@ -151,7 +156,7 @@ func (q *Inquiry) Report() *Report {
 		Causes: map[rehearsal.Cause]int64{}, Findings: []Finding{}, Errors: map[string]int64{}, Notes: []string{},
 		RateLimited: all.RateLimited, Rehearsed: all.Rehearsed.Offered(), DeadlineMS: score.Millis(deadline),
 		MeanWaitMS: score.Millis(micros(all.Waited / max(all.Timed, 1))), MeanHandlerMS: score.Millis(micros(all.Ran / max(all.Timed, 1))),
-		Missing: q.missing(),
+		Queued: all.Lined, Admitted: all.Passes, MeanQueueS: float64(all.Stood/max(all.Passes, 1)) / 1000, Missing: q.missing(),
 	}
 	maps.Copy(r.Errors, all.Errors)
 	r.Complete = len(r.Missing) == 0

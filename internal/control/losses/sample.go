@@ -18,7 +18,9 @@ type Counts struct {
 	RateLimited     int64
 	// Timed answers waited for a handler, and were in it, for so many microseconds in all.
 	Timed, Waited, Ran int64
-	Errors             map[string]int64 `json:",omitempty"`
+	// A waiting room gave so many places and passes. Those who got a pass had waited so many milliseconds in all.
+	Lined, Passes, Stood int64
+	Errors                map[string]int64 `json:",omitempty"`
 }
 
 func (c *Counts) numbers() []*int64 {
@@ -26,7 +28,7 @@ func (c *Counts) numbers() []*int64 {
 	for _, outcome := range []score.Outcome{score.Good, score.Late, score.Refused, score.Failed, score.Wrong} {
 		numbers = append(numbers, &c.Real[outcome], &c.Rehearsed[outcome])
 	}
-	return numbers
+	return append(numbers, &c.Lined, &c.Passes, &c.Stood)
 }
 
 // add adds other, or with a sign of -1 takes it away.
@@ -58,6 +60,11 @@ type state struct {
 	quota, deadline, rights, ready, places, starting, queued int64
 	replicas, arriving, full                                 int64
 	failure                                                  string
+}
+
+// dormant states are not kept up, so that a node's record does not grow with the functions that it does not run.
+func (s state) dormant() bool {
+	return s == state{quota: s.quota, deadline: s.deadline, rights: s.rights}
 }
 
 // A sample is a function at the end of a second. Its counts are since the sample before.
@@ -108,7 +115,7 @@ func (s *sample) addCounters(other *sample, sign int64) {
 // maxFailure bounds a start's error in a sample, in bytes.
 const maxFailure = 300
 
-func sampleOf(f Function) sample {
+func sampleOf(f *Function) sample {
 	return sample{
 		state: state{
 			quota: int64(f.Quota), deadline: f.Deadline.Microseconds(), rights: int64(f.Rights), ready: int64(f.Ready), places: int64(f.Places),

@@ -29,6 +29,10 @@ func (r *Report) Text() string {
 	if r.RateLimited > 0 {
 		fmt.Fprintf(&b, "  %s more were beyond a limit for their client or for streams.\n", plot.Grouped(r.RateLimited))
 	}
+	if r.Queued+r.Admitted > 0 {
+		fmt.Fprintf(&b, "  The waiting room gave %s buyers a place. It let %s in, after %s s on average.\n",
+			plot.Grouped(r.Queued), plot.Grouped(r.Admitted), plot.Rounded(r.MeanQueueS))
+	}
 	lead := "Ran out first"
 	for _, f := range r.Findings {
 		fmt.Fprintf(&b, "\n%s: %s; from %s on, %d lost\n  %s\n  %s\n", lead, f.Title, Clock(f.From), f.Lost, f.Evidence, f.Advice)

@@ -45,6 +45,7 @@ type FunctionReading struct {
 	RunTime   time.Duration `json:"run_ns,omitempty"`  // of a request, once it has an instance
 	Hold      time.Duration `json:"hold_ns,omitempty"` // the part of an instance's time that it takes
 	Queued    int           `json:"queued,omitempty"`
+	Executed  uint64        `json:"-"` // requests, wherever they entered
 	Counters
 }
 

@@ -25,7 +25,7 @@ import (
 const (
 	// Keep is the age at which records go, though there is room.
 	Keep = 7 * 24 * time.Hour
-	// A segment takes at most one of so many parts of the limit.
+	// A segment's records take about one of so many parts of the limit.
 	parts = 16
 	// A record follows its length and its checksum. A file is charged for a block of the disk beyond its records.
 	headerBytes, blockBytes = 8, 4096
@@ -44,6 +44,7 @@ type Spool struct {
 	limit int64
 
 	streams map[string]bool // in the last segment; nil if that takes no more
+	written int64           // to that one, in bytes
 
 	mu       sync.Mutex
 	segments []segment // in the order of their writing
@@ -86,7 +87,7 @@ func (s *Spool) isOver(now time.Time) bool {
 		return true
 	}
 	last := s.segments[len(s.segments)-1]
-	return now.Before(last.began) || !now.Before(last.end()) || last.bytes >= s.limit/parts
+	return now.Before(last.began) || !now.Before(last.end()) || s.written >= s.limit/parts
 }
 
 // Append adds a record to a stream.
@@ -98,6 +99,7 @@ func (s *Spool) Append(now time.Time, stream string, record []byte) error {
 	}
 	framed := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes+len(record)), uint32(len(record)))
 	framed = append(binary.LittleEndian.AppendUint32(framed, crc32.ChecksumIEEE(record)), record...)
+	s.written += int64(len(framed))
 	s.mu.Lock()
 	last := &s.segments[len(s.segments)-1]
 	if last.bytes += int64(len(framed)); !s.streams[stream] {
@@ -140,6 +142,7 @@ func (s *Spool) begin(now time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.segments, s.streams = append(s.segments, next), map[string]bool{}
+	s.written = 0
 	return nil
 }
 

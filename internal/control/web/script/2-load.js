@@ -64,6 +64,16 @@ function drawReadiness({ readiness }) {
   line.replaceChildren(html("span", "quiet", "Instances, if the sale opened now: "), html("b", "", readiness.text));
 }
 
+// Every node speaks of the whole fleet's queue, so the one that has heard of the most buyers counts.
+function queueFigures(nodes) {
+  const [queue] = nodes.flatMap((node) => node.queue ?? []).sort((a, b) => b.waiting - a.waiting);
+  if (!queue) return [];
+  const { closed, waiting, active, seconds } = queue;
+  const wait = seconds >= 120 ? `${whole(seconds / 60)} min` : `${seconds} s`;
+  const outlook = closed ? "; it is not open yet" : seconds ? `; a newcomer waits ${wait}` : "";
+  return [Object.assign(figure(waiting, `in the waiting room, ${whole(active)} let in${outlook}`, waiting + active, { late: waiting, answered: active }), { id: "queue" })];
+}
+
 function drawFigures({ nodes, function: fn }) {
   const { offered, answered } = load.points.at(-1) ?? { offered: 0, answered: 0 };
   const count = (test) => nodes.filter(test).length;
@@ -76,6 +86,7 @@ function drawFigures({ nodes, function: fn }) {
   byId("figures").replaceChildren(
     figure(answered, `answered a second, of ${whole(offered)}`, Math.max(offered, answered), { answered, lost: Math.max(0, offered - answered) }),
     ...pastFigures(),
+    ...queueFigures(nodes),
     figure(sum(nodes, instancesOf), `instances, of a quota of ${whole(fn.quota)}`, fn.quota, byMode),
     figure(holders, `of ${whole(nodes.length)} nodes have the image${filling ? `; ${whole(filling)} filling standby` : ""}`, nodes.length, { full: holders - arriving, starting: arriving }),
     figure(used, `of ${whole(slots)} link slots${exhausted ? `; ${plural(exhausted, "node")} full` : " in use"}`, slots, { lazy: used }),
