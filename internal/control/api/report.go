@@ -16,13 +16,14 @@ import (
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/control/losses"
 	"github.com/forktree/forktree/internal/control/rehearsal"
+	"github.com/forktree/forktree/internal/sys/panics"
 	"github.com/forktree/forktree/internal/telemetry/history"
 	"github.com/forktree/forktree/internal/telemetry/requestlog"
 )
 
 const (
-	// maxReports is how many a node makes at once.
-	maxReports = 8
+	// A node makes so many reports at once, and reads its own records for so many.
+	maxReports, maxRecordReads = 8, 64
 	// reportPatience is for a node that waits for a second to end, and then reads a week's record.
 	reportPatience = 6 * time.Second
 )
@@ -136,13 +137,43 @@ func (s *Server) Summarize(ctx context.Context, request *apiv1.SummarizeRequest)
 	if err := json.Unmarshal(request.QueryJson, &query); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	text, err := json.Marshal(s.config.Losses.Summarize(ctx, query))
-	return &apiv1.SummarizeResponse{SummaryJson: text}, err
+	return fromDisk(ctx, s, func() (*apiv1.SummarizeResponse, error) {
+		text, err := json.Marshal(s.config.Losses.Summarize(ctx, query))
+		return &apiv1.SummarizeResponse{SummaryJson: text}, err
+	})
+}
+
+// fromDisk returns when ctx ends, though a disk hangs. The reads that it holds meanwhile are bounded.
+func fromDisk[T any](ctx context.Context, s *Server, read func() (*T, error)) (*T, error) {
+	if err := s.recordReads.enter("reads of its records"); err != nil {
+		return nil, err
+	}
+	var answer *T
+	done := make(chan error, 1)
+	go func() {
+		err := errors.New("the node failed, and its log says why")
+		defer func() {
+			if bug := recover(); bug != nil {
+				panics.Report(nil, "a read of the records", bug)
+			}
+			s.recordReads.leave()
+			done <- err
+		}()
+		answer, err = read()
+	}()
+	select {
+	case err := <-done:
+		return answer, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Recall implements ReportPeerService.
-func (s *Server) Recall(_ context.Context, request *apiv1.RecallRequest) (*apiv1.RecallResponse, error) {
-	return &apiv1.RecallResponse{Records: s.config.Losses.Recall(request.Streams, request.Seconds)}, nil
+func (s *Server) Recall(ctx context.Context, request *apiv1.RecallRequest) (*apiv1.RecallResponse, error) {
+	return fromDisk(ctx, s, func() (*apiv1.RecallResponse, error) {
+		return &apiv1.RecallResponse{Records: s.config.Losses.Recall(request.Streams, request.Seconds)}, nil
+	})
 }
 
 // FindRequest implements ReportService.
@@ -181,18 +212,21 @@ func (s *Server) FindRequest(ctx context.Context, request *apiv1.FindRequestRequ
 	return response, nil
 }
 
-// findingFor returns what ran out as a request was refused or late. Any other has its cause in its entry.
+// findingFor returns what ran out as a request was lost. One that failed has its cause in its entry, unless a callee held it up.
 func (s *Server) findingFor(ctx context.Context, view *catalog.View, e requestlog.Entry) []byte {
-	if _, deployed := view.Functions[e.Function]; !deployed || !e.LackedCapacity() {
+	if _, deployed := view.Functions[e.Function]; !deployed || !e.LackedCapacity() && !e.Broke() {
 		return nil
+	}
+	explains := func(f losses.Finding) bool {
+		return f.Cause == rehearsal.Callee || f.Cause != rehearsal.Errors && !e.Broke()
 	}
 	second := e.Time.Unix() + 1
 	for _, around := range []int64{0, 1} { // a request that ends as a second does may be counted in either
 		report, err := s.report(ctx, view, s.reachOf(ctx, e.Function), second-1-around, min(second+around, s.config.Clock.Now().Unix()+1), true)
-		if err != nil {
+		if err != nil || e.Broke() && report.Causes[rehearsal.Errors] > 0 {
 			break
 		}
-		if at := slices.IndexFunc(report.Findings, func(f losses.Finding) bool { return f.Cause != rehearsal.Errors }); at >= 0 {
+		if at := slices.IndexFunc(report.Findings, explains); at >= 0 {
 			text, _ := json.Marshal(report.Findings[at]) // plain data
 			return text
 		}
@@ -201,17 +235,19 @@ func (s *Server) findingFor(ctx context.Context, view *catalog.View, e requestlo
 }
 
 // LookUp implements ReportPeerService.
-func (s *Server) LookUp(_ context.Context, request *apiv1.LookUpRequest) (*apiv1.LookUpResponse, error) {
+func (s *Server) LookUp(ctx context.Context, request *apiv1.LookUpRequest) (*apiv1.LookUpResponse, error) {
 	run, number, err := requestlog.ParseID(request.Id)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	entries, ours, err := s.config.Requests.Find(run, number)
-	if err != nil && len(entries) == 0 {
-		return nil, err
-	}
-	text, err := json.Marshal(entries)
-	return &apiv1.LookUpResponse{Ours: ours, EntriesJson: text}, err
+	return fromDisk(ctx, s, func() (*apiv1.LookUpResponse, error) {
+		entries, ours, err := s.config.Requests.Find(run, number)
+		if err != nil && len(entries) == 0 {
+			return nil, err
+		}
+		text, err := json.Marshal(entries)
+		return &apiv1.LookUpResponse{Ours: ours, EntriesJson: text}, err
+	})
 }
 
 // causesCachedFor is 5 s in a small fleet, and 40 s with 800 nodes, since every node is asked twice.

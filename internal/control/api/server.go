@@ -82,14 +82,14 @@ type Server struct {
 	deploys turnstile
 	scales  turnstile
 	directs turnstile
-	reports turnstile
 	uploads uploads
 	sweeper sweeper
 	polls   *rate.Limiter // see awaitPoll
 	digest  digest
 
-	archives   archives
-	generators rehearsal.Generators
+	archives             archives
+	generators           rehearsal.Generators
+	reports, recordReads turnstile
 
 	stopping, finishing atomic.Bool  // see AnnounceStop and FinishCalls
 	writes              atomic.Int64 // that are under way
@@ -100,7 +100,8 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, started: time.Now(), guard: newGuard(config.Token), keyring: &catalogKeyring{config: &config},
 		deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts),
-		directs: make(turnstile, maxDirectRequests), reports: make(turnstile, maxReports), polls: rate.NewLimiter(polledNodes, pollBurst),
+		directs: make(turnstile, maxDirectRequests), polls: rate.NewLimiter(polledNodes, pollBurst),
+		reports: make(turnstile, maxReports), recordReads: make(turnstile, maxRecordReads),
 	}
 	s.archives.server, s.archives.underWay = s, make(turnstile, maxArchives)
 	s.guard.named, s.guard.refused = s.keyring, s.recordStrangers()

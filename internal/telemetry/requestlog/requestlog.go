@@ -75,6 +75,11 @@ func (e Entry) LackedCapacity() bool {
 	return e.Outcome == classNames[Refused] || e.Outcome == classNames[Late]
 }
 
+// Broke reports whether the request failed, in the platform or in the function.
+func (e Entry) Broke() bool {
+	return e.Outcome == classNames[Failed] || e.Outcome == classNames[Errored]
+}
+
 // A Log is one node's. A nil one keeps nothing.
 type Log struct {
 	run  string
@@ -194,7 +199,6 @@ func (l *Log) Flush() (err error) {
 		p.batch = batch{entries: make([]byte, 0, len(b.entries)*5/4)}
 		p.mu.Unlock()
 		if len(b.entries) == 0 {
-			err = errors.Join(err, p.disk.Trim(now))
 			continue
 		}
 		b.Born = now.Add(-time.Since(l.born))

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// Keep is the age at which records go, though there is room.
-	Keep = 7 * 24 * time.Hour
+	// Segments go after a week, though there is room. But so many stay whatever their age, since a clock may be wrong.
+	keptHours = 7 * 24
 	// A segment's records take about one of so many parts of the limit.
 	parts = 16
 	// A record follows its length and its checksum. A file is charged for a block of the disk beyond its records.
@@ -115,7 +115,7 @@ func (s *Spool) Append(now time.Time, stream string, record []byte) error {
 		s.streams = nil
 		s.dropIfEmpty(stream)
 	}
-	return errors.Join(err, s.Trim(now))
+	return errors.Join(err, s.trim(now))
 }
 
 // dropIfEmpty keeps a disk that stays full from costing the older segments their room.
@@ -146,22 +146,18 @@ func (s *Spool) begin(now time.Time) error {
 	return nil
 }
 
-// Trim removes what is beyond the bounds. Only the goroutine that appends may call it.
-func (s *Spool) Trim(now time.Time) error {
+func (s *Spool) trim(now time.Time) error {
 	var bytes int64
 	for _, g := range s.segments {
 		bytes += g.bytes
 	}
-	for len(s.segments) > 0 && (bytes > s.limit && len(s.segments) > 1 || now.Sub(s.segments[0].end()) > Keep) {
+	for len(s.segments) > 1 && bytes > s.limit || len(s.segments) > keptHours && now.Sub(s.segments[0].end()) > keptHours*time.Hour {
 		if err := os.RemoveAll(s.pathOf(s.segments[0])); err != nil {
 			return err
 		}
 		s.mu.Lock()
 		bytes, s.segments = bytes-s.segments[0].bytes, s.segments[1:]
 		s.mu.Unlock()
-	}
-	if len(s.segments) == 0 {
-		s.streams = nil
 	}
 	return nil
 }

@@ -54,8 +54,13 @@ func TestTheOldestGoAtTheLimitAndWithAge(t *testing.T) {
 	if size > limit || size < limit*3/4 || strings.TrimSpace(records[len(records)-1]) != "2699" || !slices.IsSorted(records) {
 		t.Errorf("%d bytes hold %d records", size, len(records))
 	}
-	if err := s.Trim(noon.Add(Keep + 2*time.Hour)); err != nil || !s.Oldest().IsZero() {
-		t.Errorf("records from %v are left (%v)", s.Oldest(), err)
+	s = Open(t.TempDir(), 1<<30)
+	for hour := range 2 * keptHours {
+		add(t, s, time.Duration(hour)*time.Hour, "hourly")
+	}
+	add(t, s, 100_000*time.Hour, "by a wrong clock")
+	if records, _ := readAll(s); len(records) != keptHours {
+		t.Errorf("%d hours are left", len(records))
 	}
 }
 
