@@ -27,7 +27,7 @@ func reportCommand() *cobra.Command {
 		Short: "Say what a function's real requests have lost, and why",
 		Long: `Say how many of a function's requests were lost, what ran out and what to
 change, as "rehearse" does. A request is lost if it was refused, failed, got a
-5xx or was answered after the deadline. Nodes keep a week. The report
+5xx or a 429, or was answered after the deadline. Nodes keep a week. The report
 names those whose part it lacks.`,
 		Example: `  forktree report checkout --since 1h
   forktree report checkout --since 2027-03-05T10:00:00Z --until 2027-03-05T10:15:00Z --json`,

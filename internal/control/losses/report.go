@@ -26,7 +26,7 @@ type Report struct {
 	Late    int64   `json:"late"`
 	Refused int64   `json:"refused"`
 	Failed  int64   `json:"failed"`
-	Wrong   int64   `json:"wrong"` // the function's own 5xx
+	Wrong   int64   `json:"wrong"` // the function's own 5xx and 429
 
 	Causes   map[rehearsal.Cause]int64 `json:"causes"`
 	RanOut   rehearsal.Cause           `json:"ran_out"` // the first finding's; empty if nothing was lost

@@ -20,7 +20,7 @@ func (r *Report) Text() string {
 	fmt.Fprintf(&b, "%s lost %s of %s requests (%s), from %s to %s.\n",
 		r.Function, plot.Grouped(r.Lost), plot.Grouped(r.Offered), plot.Percent(r.LostPct), Clock(r.Since), Clock(r.Until))
 	if r.Offered > 0 {
-		fmt.Fprintf(&b, "  %d within %s ms, %d late, %d refused, %d failed, %d with a 5xx of the function's\n",
+		fmt.Fprintf(&b, "  %d within %s ms, %d late, %d refused, %d failed, %d with a 5xx or 429 of the function's\n",
 			r.Good, plot.Rounded(r.DeadlineMS), r.Late, r.Refused, r.Failed, r.Wrong)
 	}
 	if r.Offered > 0 && r.MeanHandlerMS > 0 {

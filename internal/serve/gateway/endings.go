@@ -23,7 +23,7 @@ type passage struct {
 	took      time.Duration // from the end of its body to its answer
 }
 
-// endings give each request one outcome, as a rehearsal does, except that only a 5xx is the function's error.
+// endings give each request one outcome, as a rehearsal does, except that only a 5xx or a 429 is the function's error.
 type endings struct {
 	real, rehearsed [len(score.Counts{})]atomic.Int64
 	waits, runs     durations // of answered requests whose handler's time is known
@@ -70,7 +70,7 @@ func (e *endings) count(x *Exchange, outcome score.Outcome) {
 	}
 }
 
-// countError has no more kinds than there are problems and statuses of 5xx.
+// countError has no more kinds than there are problems and such statuses.
 func (e *endings) countError(kind string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -88,7 +88,7 @@ func (f *Function) noteAnswer(x *Exchange, answer dispatch.Answer, status int) {
 		f.endings.waits.record(took - ran)
 		f.endings.runs.record(ran)
 	}
-	if status >= http.StatusInternalServerError {
+	if status >= http.StatusInternalServerError || status == http.StatusTooManyRequests { // as when it passes on a callee's refusal
 		outcome, class = score.Wrong, requestlog.Errored
 		f.endings.countError("status " + strconv.Itoa(status))
 	} else if took > f.spec.Load().Deadline {

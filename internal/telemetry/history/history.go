@@ -21,8 +21,8 @@ const (
 // Counts say how requests ended. Totals may wrap around, since only their differences are used.
 type Counts struct {
 	Answered  uint32          `json:"answered"`
-	Late      uint32          `json:"late"`   // of Answered, after the deadline and with no 5xx
-	Errors    uint32          `json:"errors"` // of Answered, with a status of 5xx
+	Late      uint32          `json:"late"`   // of Answered, after the deadline and not among Errors
+	Errors    uint32          `json:"errors"` // of Answered, with a status of 5xx or 429
 	Refused   uint32          `json:"refused"`
 	Failed    uint32          `json:"failed"`
 	Latencies [Buckets]uint32 `json:"latencies"` // of Answered

@@ -29,7 +29,7 @@ const (
 	Refused  Class = iota // no instance could take it
 	Late                  // it was answered after its deadline
 	Failed                // the platform failed, and the function may have run
-	Errored               // the function answered with 5xx
+	Errored               // the function answered with 5xx or 429
 	Rejected              // the request itself was at fault, in the platform's eyes or the function's
 	Waiting               // a waiting room told its buyer to wait
 	classes

@@ -100,7 +100,7 @@ function drawPast() {
 }
 
 function describeLosses(steps) {
-  const counts = ["refused", "failed", "late", "errors"].map((key) => [sum(steps, (step) => step[key]), key === "errors" ? "with 5xx" : key]);
+  const counts = ["refused", "failed", "late", "errors"].map((key) => [sum(steps, (step) => step[key]), key === "errors" ? "with 5xx or 429" : key]);
   return counts.filter(([count]) => count > 0).map(([count, key]) => `${whole(count)} ${key}`).join(", ");
 }
 
@@ -111,7 +111,7 @@ function pastFigures() {
   const latencies = lastMinute[0]?.latencies.map((_, i) => sum(lastMinute, (step) => step.latencies[i])) ?? [];
   const [p99, deadline] = [quantile({ latencies, late: sum(lastMinute, (step) => step.late) }, 0.99), shown.overview.function.deadline_ms];
   const share = lost ? ` (${Number(((100 * lost) / ended).toPrecision(2))}%)` : "";
-  const label = `lost in 15 min${share}${errors ? `; ${whole(errors)} got 5xx` : ""}${past.missing > 0 || past.recent > 0 ? "; a partial count" : ""}`;
+  const label = `lost in 15 min${share}${errors ? `; ${whole(errors)} got 5xx or 429` : ""}${past.missing > 0 || past.recent > 0 ? "; a partial count" : ""}`;
   return [
     Object.assign(figure(past.end ? lost : "–", label, ended, { lost }), { id: "lost", title: describeLosses(steps) }),
     figure(p99 === null ? "–" : millis(p99), "p99 in the last minute", deadline, { [p99 > deadline ? "lost" : "answered"]: p99 }),
