@@ -20,7 +20,7 @@ type Counts struct {
 	Timed, Waited, Ran int64
 	// A waiting room gave so many places and passes. Those who got a pass had waited so many milliseconds in all.
 	Lined, Passes, Stood int64
-	Errors                map[string]int64 `json:",omitempty"`
+	Errors               map[string]int64 `json:",omitempty"`
 }
 
 func (c *Counts) numbers() []*int64 {
