@@ -429,6 +429,7 @@ type SitePlan struct {
 
 	Snapshot      string       // that Import and Doors are about
 	Import        [][]string   // for each stripe, whom to take it from
+	Starts        []int        `cbor:",omitempty"` // see source.Feed
 	Spares        []string     `cbor:",omitempty"` // further sources, for copies that fall behind
 	StandbyImport []string     `cbor:",omitempty"` // whom to take a standby copy from
 	Doors         []string     // nodes that other sites will take it from

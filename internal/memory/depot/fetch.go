@@ -140,7 +140,8 @@ func (d *Depot) Follow(id snapshot.ID, feed source.Feed) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if e := d.images[id]; e != nil {
-		e.follow(source.Feed{Stripes: feed.Stripes, Peers: feed.Peers, Spares: feed.Spares, Intake: feed.Intake})
+		feed.Lazy = nil
+		e.follow(feed)
 	}
 }
 

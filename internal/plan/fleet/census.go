@@ -16,6 +16,7 @@ type function struct {
 	snapshot       string
 	imports        map[string]*importing // by site
 	lastCopies     map[string]lastCopy   // by site
+	starts         map[string]int        // by site
 	spares         map[string][]string   // by site
 	standbyImports map[string]string     // by site, the one that it takes a standby copy from
 	rebalanceAt    time.Duration
@@ -81,7 +82,7 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		if f != nil {
 			reach, servableAt, readyAt = f.reach, f.servableAt, f.readyAt
 		}
-		f = &function{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{},
+		f = &function{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{}, starts: map[string]int{},
 			standbyImports: map[string]string{}, reach: reach, servableAt: servableAt, readyAt: readyAt}
 		p.states[fn.Name] = f
 	}

@@ -14,6 +14,7 @@ import (
 // importing is a site's first copy of a snapshot, on its way.
 type importing struct {
 	at      time.Duration
+	starts  []int      // see source.Feed
 	parents []string   // sites, for each stripe
 	sources [][]string // nodes, for each stripe
 }
@@ -87,9 +88,12 @@ func (c *census) planImports(hold plan.Hold) {
 	for _, s := range c.counted {
 		in := c.imports[s.name]
 		if in == nil {
+			if len(s.Holders) > 0 {
+				s.plan.Starts = []int{c.startOf(s, 0)}
+			}
 			continue
 		}
-		s.plan.Import = c.importFor(s.name, in)
+		s.plan.Import, s.plan.Starts = c.importFor(s.name, in), in.starts
 		for stripe, parent := range in.parents {
 			if door, from := in.sources[stripe][0], byName[parent]; from != nil && c.Now < in.at+tuning.OrderLasts && !slices.Contains(from.plan.Doors, door) {
 				from.plan.Doors = append(from.plan.Doors, door)
@@ -193,7 +197,7 @@ func (c *census) record(grown tree.Tree, byName map[string]*counted, streams map
 					sources = append(sources, exporters[streams[site]%len(exporters)])
 				}
 			}
-			in.parents = append(in.parents, edge.Parent)
+			in.parents, in.starts = append(in.parents, edge.Parent), append(in.starts, c.startOf(byName[edge.Parent], stripe))
 			in.sources = append(in.sources, plan.Distinct(append(sources, c.fn.Publishers...), ""))
 		}
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"hash/crc32"
+	"math/bits"
 	"slices"
 
 	"github.com/forktree/forktree/internal/plan/tuning"
@@ -42,4 +43,18 @@ func (c *census) planSpares(byName map[string]*counted) {
 		lists[s.name], s.plan.Spares = list, list
 	}
 	c.spares = lists
+}
+
+// startOf is where a site's nodes begin a stripe. One that imports follows its parent, and the others lie far apart.
+func (c *census) startOf(s *counted, stripe int) int {
+	if s == nil {
+		return 0
+	}
+	if in := c.imports[s.name]; in != nil && stripe < len(in.starts) {
+		return in.starts[stripe]
+	}
+	if _, known := c.starts[s.name]; !known {
+		c.starts[s.name] = int(bits.Reverse8(uint8(len(c.starts))))
+	}
+	return c.starts[s.name]
 }

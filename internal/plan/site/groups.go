@@ -22,6 +22,7 @@ type group struct {
 	// stripe, then follow the lead's latest word.
 	imports       [][]string
 	spares        []string
+	starts        []int
 	importStreams int // as many as are of use on the path
 }
 
@@ -125,7 +126,7 @@ func (g *group) feeds(siteOf func(string) string) map[string]source.Feed {
 	}
 	feeds := map[string]source.Feed{}
 	for _, p := range g.members {
-		feed := source.Feed{Stripes: make([][]string, len(lineages)), Spares: g.spares, Intake: p.intake}
+		feed := source.Feed{Stripes: make([][]string, len(lineages)), Starts: g.starts, Spares: g.spares, Intake: p.intake}
 		for stripe, lineage := range lineages {
 			if relays[owners[stripe]] == p.name {
 				feed.Stripes[stripe] = plan.Distinct(lineage, p.name)
@@ -191,6 +192,9 @@ func (s *survey) updateFeeds() {
 		}
 		if s.plan.Snapshot == g.snapshot && len(s.plan.Spares) > 0 {
 			g.spares = s.plan.Spares
+		}
+		if s.plan.Snapshot == g.snapshot && g.starts == nil {
+			g.starts = s.plan.Starts
 		}
 		feeds := g.feeds(s.Fleet.SiteOf)
 		for i := range g.members {

@@ -26,6 +26,10 @@ type Feed struct {
 	// Peers have the same number of stripes in their feeds.
 	Peers []string `cbor:",omitempty"`
 
+	// Starts says how many 256ths into the image each stripe begins, and is repeated as needed. Holders that begin in
+	// different places send different chunks, so the copies behind a slow one can take the rest from those behind another.
+	Starts []int `cbor:",omitempty"`
+
 	// Intake is the bytes a second that the node's link and cores are thought to manage, or 0 if the fetch is in no hurry.
 	// One that gets less turns to the Spares, which are nodes of other sites.
 	Intake float64  `cbor:",omitempty"`
@@ -43,13 +47,13 @@ type Feed struct {
 
 // SameParents reports whether two feeds differ at most in their lazy links.
 func (f Feed) SameParents(other Feed) bool {
-	return slices.Equal(f.Peers, other.Peers) && f.Intake == other.Intake && slices.Equal(f.Spares, other.Spares) && slices.EqualFunc(f.Stripes, other.Stripes, slices.Equal)
+	return slices.Equal(f.Peers, other.Peers) && slices.Equal(f.Starts, other.Starts) && f.Intake == other.Intake && slices.Equal(f.Spares, other.Spares) && slices.EqualFunc(f.Stripes, other.Stripes, slices.Equal)
 }
 
 // Updated returns the feed with whatever a newer one has to say in place of its own.
 func (f Feed) Updated(newer Feed) Feed {
 	if len(newer.Parents()) > 0 {
-		f.Stripes, f.Peers, f.Spares, f.Intake = newer.Stripes, newer.Peers, newer.Spares, newer.Intake
+		f.Stripes, f.Peers, f.Starts, f.Spares, f.Intake = newer.Stripes, newer.Peers, newer.Starts, newer.Spares, newer.Intake
 	}
 	if len(newer.Lazy) > 0 {
 		f.Lazy, f.Eager = newer.Lazy, newer.Eager

@@ -70,6 +70,7 @@ func (c *conn) action(kind Kind) Action {
 // A stripe is a share of the chunks that this node brings in for its peers.
 type stripe struct {
 	index   int
+	start   int // the word at which it begins
 	sources []string
 	chunks  Set
 }
@@ -78,6 +79,9 @@ func (m *Machine) runs() int { return (m.config.Chunks + m.config.Run - 1) / m.c
 
 func (m *Machine) newStripe(index int, sources []string) *stripe {
 	s := &stripe{index: index, sources: m.candidates(sources), chunks: NewSet(m.config.Chunks)}
+	if starts := m.config.Feed.Starts; len(starts) > 0 {
+		s.start = len(s.chunks) * int(uint8(starts[index%len(starts)])) / 256
+	}
 	for run := index; run < m.runs(); run += m.stripeCount {
 		for i := run * m.config.Run; i < min((run+1)*m.config.Run, m.config.Chunks); i++ {
 			s.chunks.Add(i)

@@ -270,7 +270,7 @@ func (m *Machine) askRun(c *conn, open Set, chunk, most int) (count int) {
 }
 
 // askAhead fills what is left of a planned source's window with chunks of its stripe that
-// it has not offered yet. Every node takes a stripe in the same order, so a source that
+// it has not offered yet. A node takes a stripe in the same order as its source, so a source that
 // is itself receiving passes each on as it comes, and no hop waits a round trip for its offer.
 func (m *Machine) askAhead(c *conn) {
 	spare := int(c.size) - len(c.asks)
@@ -283,7 +283,7 @@ func (m *Machine) askAhead(c *conn) {
 	}
 	for _, wanted := range m.byPriority {
 		for spare >= m.leastAsk(c) {
-			chunk := first(0, open, func(i int) uint64 { return wanted[i] })
+			chunk := first(c.stripe.start, open, func(i int) uint64 { return wanted[i] })
 			if chunk < 0 {
 				break
 			}
@@ -303,7 +303,7 @@ func (m *Machine) pick(c *conn, open Set, priority int) int {
 		}
 		return first(c.start, open, func(i int) uint64 { return wanted[i] })
 	}
-	if chunk := first(0, open, func(i int) uint64 { return wanted[i] & c.stripe.chunks[i] }); chunk >= 0 {
+	if chunk := first(c.stripe.start, open, func(i int) uint64 { return wanted[i] & c.stripe.chunks[i] }); chunk >= 0 {
 		return chunk
 	}
 	if priority == urgent {
