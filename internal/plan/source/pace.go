@@ -29,6 +29,7 @@ type pace struct {
 	bytes      int     // in this tick
 	rate, best float64 // bytes a second, smoothed
 	short      bool
+	ending     bool // it is short, and only the last chunks are missing
 
 	stale, ageing Set // were at a peer at the last look but one, and at the last
 	lookedAt      time.Duration
@@ -47,6 +48,7 @@ func (m *Machine) keepPace(tick time.Duration) {
 	p.rate += tick.Seconds() / paceSmoothing.Seconds() * (float64(p.bytes)/tick.Seconds() - p.rate)
 	p.bytes, p.best = 0, max(p.best, p.rate)
 	p.short = intake > 0 && m.awake >= settleAfter && p.rate < shortOf*max(intake, p.best)
+	p.ending = p.short && float64(m.missing*m.config.ChunkBytes) < max(intake, p.best)*staleAfter.Seconds()
 	if m.awake >= p.lookedAt+staleAfter {
 		p.stale, p.ageing, p.lookedAt = p.ageing, p.stale, m.awake
 		copy(p.ageing, m.nearby)

@@ -350,7 +350,7 @@ func (m *Machine) steal(c *conn, open, wanted Set, since time.Duration) int {
 // hedge asks a parent for what is overdue from the others.
 func (m *Machine) hedge(c *conn, wanted Set, spare int) (left int) {
 	patience := c.patience()
-	if !c.peer && !m.pace.short { // a second copy from a source is dear
+	if !c.peer && !m.pace.ending { // a second copy from a source is dear
 		patience += claimLasts
 	}
 	for _, other := range m.conns {
