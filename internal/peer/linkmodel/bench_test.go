@@ -26,12 +26,12 @@ func cpuUsed() time.Duration {
 func stream(from, to net.Conn) *atomic.Int64 {
 	var received atomic.Int64
 	go func() {
-		for record, err := make([]byte, recordBytes), error(nil); err == nil; {
+		for record, err := make([]byte, 4*recordBytes), error(nil); err == nil; {
 			_, err = from.Write(record)
 		}
 	}()
 	go func() {
-		for buf, n, err := make([]byte, 2*recordBytes), 0, error(nil); err == nil; {
+		for buf, n, err := make([]byte, 4*recordBytes), 0, error(nil); err == nil; {
 			n, err = to.Read(buf)
 			received.Add(int64(n))
 		}

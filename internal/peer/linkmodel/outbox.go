@@ -43,6 +43,8 @@ type outbox struct {
 	onWire      int64 // bytes
 	unsentSince moment
 	flow        flow
+	bulk        bool // the last write was large
+	inCrowd     bool
 
 	timer   timer
 	alarm   moment // what timer is set to; 0 if nothing
@@ -62,6 +64,7 @@ type outbox struct {
 type segment struct {
 	bytes   int64
 	arrives moment
+	partial bool // more of a large write follows it
 }
 
 func (o *outbox) unsent() int64 { return int64(o.data.size) - o.onWire }
@@ -83,7 +86,7 @@ func (c *conn) accept(p []byte, given block) int {
 	if o.unsent() == 0 {
 		o.unsentSince = at
 	}
-	if n > 0 && given.bytes != nil {
+	if o.bulk = len(p) >= lumpBytes/2 || o.bulk && o.unsent() > 0; n > 0 && given.bytes != nil {
 		n = len(p)
 		o.data.adopt(given)
 	} else {
@@ -113,7 +116,7 @@ func (c *conn) transmit(now moment) {
 			return
 		}
 		sent, arrives := o.flow.send(max(o.flow.next, o.unsentSince), o.unsent())
-		o.segments.push(segment{sent, arrives})
+		o.segments.push(segment{sent, arrives, o.bulk && sent < o.unsent()})
 		o.onWire += sent
 	}
 }
@@ -147,12 +150,12 @@ func (c *conn) nextStep(now moment) moment {
 			}
 			last = o.segments.at(i)
 		}
-		next = o.due(last.arrives)
+		next = o.due(max(last.arrives, o.lumpArrives()))
 	}
 	// Waking is the model's main cost. A flow with more to send wakes once a
 	// turn, for both jobs, and on a grid, so that flows wake together.
 	switch {
-	case o.unsent() == 0 || o.wireFull():
+	case o.unsent() == 0 || o.wireFull() || c.joinCrowd():
 		return next
 	case o.flow.roundSent == o.flow.window: // in slow start, where a late wake-up would slow the ramp
 		return min(next, o.flow.next)
@@ -190,9 +193,7 @@ func (c *conn) step() (finished bool) {
 	o.pumping, o.alarm = true, 0
 	for at := now(); ; {
 		c.transmit(at)
-		if c.changed != nil && o.unsent() <= o.sendBuffer()/2 {
-			c.wake()
-		}
+		c.wakeWriters()
 		if c.finished(at) {
 			return true // pumping stays set, so the timer is never set again
 		}
@@ -204,6 +205,12 @@ func (c *conn) step() (finished bool) {
 			c.schedule(at)
 			return false
 		}
+	}
+}
+
+func (c *conn) wakeWriters() {
+	if c.changed != nil && c.out.unsent() <= c.out.sendBuffer()/2 {
+		c.wake()
 	}
 }
 
