@@ -63,7 +63,7 @@ func takeTurns(t timer) {
 		crowd.mu.Unlock()
 		// Turns are taken one by one and in their order, or the first flow would fill the link alone.
 		for at := now(); len(conns) > 0; {
-			first := slices.MinFunc(conns, func(a, b member) int { return cmp.Compare(a.next, b.next) }) // SortFunc
+			first := slices.MinFunc(conns, func(a, b member) int { return cmp.Compare(a.next, b.next) })
 			if first.next > at {
 				break
 			}

@@ -332,10 +332,14 @@ func first(start int, s Set, mask func(word int) uint64) int {
 func (m *Machine) steal(c *conn, open, wanted Set, since time.Duration) int {
 	n, best, bestTurn := m.stripeCount, -1, math.MaxInt
 	start, heard := m.random.IntN(len(open)), m.peersHeard()
-	for step := 0; step < len(open) && bestTurn > 1; step++ {
+	for step, last := 0, -1; step < len(open) && bestTurn > 1 && heard-since >= m.turnLasts; step++ {
 		i := (start + step) % len(open)
 		for chunk := range (Word{i, open[i] & wanted[i]}).Chunks() {
 			run, turn := chunk/m.config.Run, 1
+			if run == last {
+				continue
+			}
+			last = run
 			if len(m.peers) > 0 && n > 1 {
 				turn += ((c.stripe.index-run%n+n)%n + run/n) % (n - 1)
 			}

@@ -61,14 +61,18 @@ func (m *Machine) judgeRate(tick time.Duration) {
 	if elapsed < period {
 		return
 	}
-	if r.slowFor += elapsed; float64(r.received*m.config.ChunkBytes) >= slowRate*elapsed.Seconds() || m.config.Feed.Intake > 0 && !m.pace.short {
+	if r.slowFor += elapsed; float64(r.received*m.config.ChunkBytes) >= slowRate*elapsed.Seconds() {
 		r.slowFor, r.slow = 0, ""
+	}
+	backoff := r.backoff
+	if m.config.Feed.Intake > 0 && !m.pace.short { // a slow node that found a source would take chunks that its peers then wait for
+		backoff = maxBackoff
 	}
 	switch stuck := m.awake - r.progressed; {
 	case m.config.Patient && stuck < hopelessAfter-lostAfter:
-	case r.busy > elapsed/2 && r.slowFor >= crawlAfter<<r.backoff:
+	case r.busy > elapsed/2 && r.slowFor >= crawlAfter<<backoff:
 		r.slow = Crawling
-	case r.slowFor >= starveAfter<<r.backoff || stuck >= starveAfter:
+	case r.slowFor >= starveAfter<<backoff || stuck >= starveAfter:
 		r.slow = Starved
 	}
 

@@ -176,6 +176,11 @@ func TestEveryFetchEnds(t *testing.T) {
 		n.rtt = time.Duration(rapid.IntRange(0, 60).Draw(t, "rtt")) * time.Millisecond
 		n.slots = rapid.Bool().Draw(t, "slots")
 	}
+	hurry := func(t *rapid.T, feed Feed) Feed {
+		feed.Intake, feed.Spares = rapid.SampledFrom([]float64{0, 1e5, 1e9}).Draw(t, "intake"), some.Draw(t, "spares")
+		feed.Starts = rapid.SliceOfN(rapid.Int(), 0, 3).Draw(t, "starts")
+		return feed
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(chunks)
 		healthy := rapid.Bool().Draw(t, "a healthy holder")
@@ -188,14 +193,14 @@ func TestEveryFetchEnds(t *testing.T) {
 		}
 		group := []string{"self", "peer1", "peer2"}[:rapid.IntRange(1, 3).Draw(t, "group")]
 		w.startGroup(group, rapid.SliceOfN(some, 0, 4).Draw(t, "stripes"), Config{
-			Feed: Feed{Lazy: some.Draw(t, "lazy")}, Holders: func() []string { return append(names, "healthy") },
+			Feed: hurry(t, Feed{Lazy: some.Draw(t, "lazy")}), Holders: func() []string { return append(names, "healthy") },
 		})
 		self := w.node("self")
 		for range rapid.IntRange(0, 10).Draw(t, "changes") {
 			w.run(time.Duration(rapid.IntRange(1, 600).Draw(t, "ms")) * time.Millisecond)
 			change(t, w.node(rapid.SampledFrom(slices.Concat(names, group[1:])).Draw(t, "who")))
 			if rapid.IntRange(0, 3).Draw(t, "regroup") == 0 {
-				w.regroup(group, rapid.SliceOfN(some, 0, 4).Draw(t, "stripes"), Config{})
+				w.regroup(group, rapid.SliceOfN(some, 0, 4).Draw(t, "stripes"), Config{Feed: hurry(t, Feed{})})
 			}
 			if self.count(func(c *wire) bool { return c.Role == Lazy }) > 1 {
 				t.Fatalf("two lazy links:\n%s", &w.log)
