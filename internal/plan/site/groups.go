@@ -196,14 +196,14 @@ func (s *survey) updateFeeds() {
 		if s.plan.Snapshot == g.snapshot && g.starts == nil {
 			g.starts = s.plan.Starts
 		}
-		feeds := g.feeds(s.Fleet.SiteOf)
+		feeds, inWaves := g.feeds(s.Fleet.SiteOf), s.waveSize() < len(s.members)
 		for i := range g.members {
 			p := &g.members[i]
 			n, feed := s.member(p.name), s.policy.Feed(feeds[p.name], s.fn.Publishers)
 			if n == nil {
 				continue
 			}
-			if n.Serving || s.unhurried(n) { // its copy is paced
+			if n.Serving || s.unhurried(n) || inWaves { // its pace or the cores hold it back, and no parent
 				feed.Intake, feed.Spares = 0, nil
 			}
 			if p.feed.Stripes != nil && !feed.SameParents(p.feed) {
