@@ -15,6 +15,9 @@ const (
 	// A chunk that has been at one peer alone for one or two times staleAfter is not about to come from there.
 	staleAfter = 100 * time.Millisecond
 
+	// So much of the image is asked of a second source as soon as it is overdue.
+	lastShare = 0.03
+
 	maxSpares  = 3
 	spareEvery = 200 * time.Millisecond
 	worthADial = 500 * time.Millisecond // of the fetch must be left
@@ -48,7 +51,7 @@ func (m *Machine) keepPace(tick time.Duration) {
 	p.rate += tick.Seconds() / paceSmoothing.Seconds() * (float64(p.bytes)/tick.Seconds() - p.rate)
 	p.bytes, p.best = 0, max(p.best, p.rate)
 	p.short = intake > 0 && m.awake >= settleAfter && p.rate < shortOf*max(intake, p.best)
-	p.ending = p.short && float64(m.missing*m.config.ChunkBytes) < max(intake, p.best)*staleAfter.Seconds()
+	p.ending = p.short && float64(m.missing) < lastShare*float64(m.config.Chunks)
 	if m.awake >= p.lookedAt+staleAfter {
 		p.stale, p.ageing, p.lookedAt = p.ageing, p.stale, m.awake
 		copy(p.ageing, m.nearby)

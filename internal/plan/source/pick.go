@@ -353,11 +353,12 @@ func (m *Machine) steal(c *conn, open, wanted Set, since time.Duration) int {
 
 // hedge asks a parent for what is overdue from the others.
 func (m *Machine) hedge(c *conn, wanted Set, spare int) (left int) {
-	patience := c.patience()
-	if !c.peer && !m.pace.ending { // a second copy from a source is dear
-		patience += claimLasts
-	}
+	least := c.patience()
 	for _, other := range m.conns {
+		patience := least
+		if !c.peer && !m.pace.ending || other.node == c.node { // a second copy from a source is dear, and from the same node no sooner
+			patience += claimLasts
+		}
 		for _, a := range other.asks {
 			if other == c || spare <= 0 || m.awake-a.at < patience {
 				break
