@@ -8,7 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-// planSpares names nodes of other sites that a site's copies may turn to if they fall behind. A list only grows while
+// planSpares names nodes of other sites that a site's copies may turn to if they fall behind. A list changes little while
 // its site receives, since each change is sent to all its joiners. Sites begin at different places, which spreads the load.
 func (c *census) planSpares(byName map[string]*counted) {
 	var senders []*counted
@@ -17,19 +17,24 @@ func (c *census) planSpares(byName map[string]*counted) {
 			senders = append(senders, s)
 		}
 	}
+	// A holder's link is taken once its own site has joiners.
+	taken := func(node string) bool {
+		from := byName[c.Fleet.SiteOf(node)]
+		return from != nil && len(from.Arriving) >= len(from.Holders) && slices.Contains(from.Holders, node)
+	}
 	lists := map[string][]string{}
 	for _, s := range senders {
 		if len(s.Arriving) == 0 || len(senders) == 1 {
 			continue
 		}
-		list, each := slices.Clip(c.spares[s.name]), (tuning.Spares+len(senders)-2)/(len(senders)-1)
+		list, each := slices.DeleteFunc(slices.Clone(c.spares[s.name]), taken), (tuning.Spares+len(senders)-2)/(len(senders)-1)
 		first := int(crc32.ChecksumIEEE([]byte(s.name)) % uint32(len(senders)))
 		for i := 0; i < len(senders) && len(list) < tuning.Spares; i++ {
 			from := senders[(first+i)%len(senders)]
 			if from == s || c.Map.distances[s.index][from.index] >= tuning.CutOff {
 				continue
 			}
-			nodes := from.Arriving // while there are any, the holders' links are taken
+			nodes := from.Arriving
 			if len(nodes) == 0 {
 				nodes = from.Holders
 			}
