@@ -10,7 +10,6 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/sys/h2frames"
 )
 
 const (
@@ -25,7 +24,6 @@ type browsers struct {
 	addresses *rand.Rand
 	thinking  map[entrance][]*browser // the longest first; at most the rate times the time to think
 	lines     map[int32]*line         // by their sockets' ids
-	shakers   []*shaker               // that are idle
 	plain     []byte                  // scratch space
 	framing
 	stopped bool
@@ -44,7 +42,7 @@ type browser struct {
 func newBrowsers(job Job) *browsers {
 	all := &browsers{
 		addresses: job.Scenario.Rand(fmt.Sprint("addresses of ", job.Share)), thinking: map[entrance][]*browser{},
-		lines: map[int32]*line{}, plain: make([]byte, h2frames.FrameBytes),
+		lines: map[int32]*line{},
 	}
 	all.framing.reset()
 	return all
@@ -86,9 +84,6 @@ func (g *generator) stopBrowsers() {
 	all.stopped = true
 	for _, l := range all.lines {
 		g.endLine(l, errNoAnswer)
-	}
-	for _, s := range all.shakers {
-		s.stop()
 	}
 }
 

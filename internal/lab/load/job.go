@@ -13,7 +13,7 @@
 //
 // A generator shares its machine with the system it measures, so it is one
 // thread around epoll, with its own small HTTP/1.1 client. Browsers are in that
-// loop too, with Go's TLS and the framer of x/net. Measured runs start it
+// loop too, with the least of TLS and the framer of x/net. Measured runs start it
 // as a process with Launch, in a fleet one on each machine with its own share.
 // Tests call Run, in their own process.
 package load

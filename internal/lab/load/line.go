@@ -1,28 +1,25 @@
 package load
 
 import (
-	"crypto/tls"
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"time"
 
 	"github.com/pires/go-proxyproto"
 	"golang.org/x/sys/unix"
 )
 
-// mostIdleShakers bounds the stacks that are kept for later handshakes.
-const mostIdleShakers = 64
-
 // errHandshake marks a failure that came after the node had taken the connection.
 var errHandshake = errors.New("the handshake failed")
 
 // A line is a browser's connection: TLS 1.3 and HTTP/2, behind a balancer that names the browser's address as the shipped HAProxy does.
 type line struct {
-	wire wire
-	tls  *tls.Conn // nil while it is being dialled
+	socket socket
+	unsent []byte   // what did not fit in the socket; bounded by the node's windows
+	tls    *secrecy // nil while it is being dialled
 	session
 
 	node    *node
@@ -42,7 +39,7 @@ func (g *generator) dialLine(n *node, from netip.Addr) (*line, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &line{wire: wire{socket: s}, node: n, from: from, since: g.now(), events: unix.EPOLLOUT}
+	l := &line{socket: s, node: n, from: from, since: g.now(), events: unix.EPOLLOUT}
 	g.browsers.lines[s.id] = l
 	g.summary.PeakConnections = max(g.summary.PeakConnections, len(g.browsers.lines))
 	g.owe(n)
@@ -57,34 +54,35 @@ func (g *generator) owe(n *node) {
 
 // handleLine takes a line's events.
 func (g *generator) handleLine(l *line, events uint32) {
-	var err error
-	w := &l.wire
-	if events&unix.EPOLLOUT != 0 && len(w.unsent) > 0 {
-		written, _ := w.socket.write(w.unsent) // after an error, reading tells how the line ended
-		w.unsent = w.unsent[written:]
+	if events&unix.EPOLLOUT != 0 && len(l.unsent) > 0 {
+		written, _ := l.socket.write(l.unsent) // after an error, reading tells how the line ended
+		l.unsent = l.unsent[written:]
 	}
 	if l.tls == nil {
-		err = g.beginHandshake(l)
-	} else if w.arrived, w.ended = w.socket.read(g.in); len(w.arrived) > 0 {
-		l.node.health, l.node.quietSince = healthy, g.now()
+		g.settleLine(l, g.beginHandshake(l))
+	} else {
+		g.settleLine(l, g.readLine(l))
 	}
-	if err == nil && !l.open {
-		err = g.shakeHands(l)
+}
+
+func (l *line) Write(p []byte) (written int, err error) {
+	if len(l.unsent) == 0 {
+		if written, err = l.socket.write(p); err != nil {
+			return 0, err
+		}
 	}
-	if err == nil && l.open && !l.closed {
-		err = g.readLine(l)
-	}
-	g.settleLine(l, err)
+	l.unsent = append(l.unsent, p[written:]...)
+	return len(p), nil
 }
 
 // settleLine follows whatever has used a line.
 func (g *generator) settleLine(l *line, err error) {
 	events := uint32(unix.EPOLLIN)
-	if len(l.wire.unsent) > 0 || l.tls == nil {
+	if len(l.unsent) > 0 || l.tls == nil {
 		events |= unix.EPOLLOUT
 	}
 	if err == nil && !l.closed && l.tls != nil && events != l.events {
-		l.events, err = events, g.poller.await(l.wire.socket, events)
+		l.events, err = events, g.poller.await(l.socket, events)
 	}
 	if err != nil || l.retired && len(l.waiting)+len(l.streams) == 0 {
 		g.endLine(l, err)
@@ -92,37 +90,23 @@ func (g *generator) settleLine(l *line, err error) {
 }
 
 func (g *generator) beginHandshake(l *line) error {
-	if err := l.wire.socket.dialError(l.node.addr); err != nil {
+	if err := l.socket.dialError(l.node.addr); err != nil {
 		return err
 	}
-	all := g.browsers
-	l.tls = tls.Client(&l.wire, browserTLS)
-	if last := len(all.shakers) - 1; last >= 0 {
-		l.wire.shaker, all.shakers = all.shakers[last], all.shakers[:last]
-	} else {
-		l.wire.shaker = newShaker()
-	}
-	l.wire.shaker.conn = l.tls
+	l.tls = new(secrecy)
 	from := net.TCPAddrFromAddrPort(netip.AddrPortFrom(l.from, 49152))
-	_, err := proxyproto.HeaderProxyFromAddrs(2, from, net.TCPAddrFromAddrPort(l.node.addr)).WriteTo(&l.wire)
+	_, err := proxyproto.HeaderProxyFromAddrs(2, from, net.TCPAddrFromAddrPort(l.node.addr)).WriteTo(l)
+	if err == nil {
+		g.out = l.tls.appendHello(g.out[:0])
+		_, err = l.Write(g.out)
+	}
 	return err
 }
 
-// shakeHands goes as far as it can with what has arrived, and at the end sends the requests that have waited.
-func (g *generator) shakeHands(l *line) error {
-	all, s := g.browsers, l.wire.shaker
-	if done, _ := s.resume(); !done {
-		return nil
-	}
-	if l.wire.shaker, s.conn = nil, nil; len(all.shakers) < mostIdleShakers {
-		all.shakers = append(all.shakers, s)
-	} else {
-		s.stop()
-	}
-	if s.err != nil {
-		return s.err
-	} else if l.tls.ConnectionState().NegotiatedProtocol != "h2" {
-		return errors.New("the node does not speak HTTP/2")
+// endHandshake sends its last message, and the requests that have waited.
+func (g *generator) endHandshake(l *line, last []byte) error {
+	if _, err := l.Write(last); err != nil {
+		return err
 	}
 	l.open, g.heard = true, true
 	l.node.owed--
@@ -137,20 +121,19 @@ func (g *generator) shakeHands(l *line) error {
 }
 
 func (g *generator) readLine(l *line) error {
-	for plain := g.browsers.plain; !l.closed; {
-		n, err := l.tls.Read(plain)
-		if n > 0 {
-			if err := g.takeFrames(l, plain[:n]); err != nil {
-				return err
-			}
-		}
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			break
-		} else if err != nil {
-			return err
-		}
+	came, err := l.socket.read(g.in)
+	if len(came) == 0 {
+		return err
 	}
-	return nil
+	l.node.health, l.node.quietSince = healthy, g.now()
+	plain, reply, ended := l.tls.take(g.browsers.plain[:0], came)
+	if g.browsers.plain = plain; reply != nil {
+		err = g.endHandshake(l, reply)
+	}
+	if err == nil && len(plain) > 0 {
+		err = g.takeFrames(l, plain)
+	}
+	return cmp.Or(err, ended)
 }
 
 // endLine closes a line, and with an error ends whatever it was doing.
@@ -159,15 +142,12 @@ func (g *generator) endLine(l *line, err error) {
 		return
 	}
 	l.closed = true
-	delete(g.browsers.lines, l.wire.socket.id)
-	if s := l.wire.shaker; s != nil {
-		s.stop()
-	}
+	delete(g.browsers.lines, l.socket.id)
 	if l.open && err == nil {
-		l.tls.Close()
-	} else {
-		l.wire.Close()
+		const warning, closeNotify = 1, 0
+		_, _ = l.Write(l.tls.out.seal(nil, recordAlert, []byte{warning, closeNotify})) // it is closed however this goes
 	}
+	l.socket.close()
 	switch n := l.node; {
 	case l.open:
 	case l.tls != nil:

@@ -51,6 +51,7 @@ type framing struct {
 	framer     *http2.Framer
 	in         bytes.Reader
 	out, block bytes.Buffer
+	sealed     []byte
 }
 
 func (f *framing) reset() {
@@ -62,7 +63,8 @@ func (f *framing) reset() {
 func (f *framing) flush(l *line, err error) error {
 	defer f.out.Reset()
 	if err == nil {
-		_, err = l.tls.Write(f.out.Bytes())
+		f.sealed = l.tls.out.seal(f.sealed[:0], recordData, f.out.Bytes())
+		_, err = l.Write(f.sealed)
 	}
 	return err
 }

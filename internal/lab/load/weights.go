@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"slices"
@@ -70,7 +71,7 @@ func (g *generator) askWeights(ctx context.Context) {
 func (g *generator) follow(ctx context.Context, n *node, every time.Duration, wanted func() bool) {
 	transport, scheme := &http.Transport{}, "http://"
 	if g.job.Scenario.HasBrowsers() {
-		transport.TLSClientConfig, transport.ForceAttemptHTTP2, scheme = browserTLS.Clone(), true, "https://"
+		transport.TLSClientConfig, scheme = &tls.Config{InsecureSkipVerify: true}, "https://" //nolint:gosec // the lab made the certificate
 	}
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, Timeout: probePatience}
