@@ -13,7 +13,7 @@ func TestAnInstanceIsHandedWhatItWillSoonBegin(t *testing.T) {
 		name         string
 		service      time.Duration
 		queued, want int
-		ranked       bool
+		ranked, slow bool
 	}{
 		{name: "a short queue", service: time.Millisecond, queued: 2, want: 1},
 		{name: "half of a longer one", service: time.Millisecond, queued: 6, want: 3},
@@ -21,6 +21,7 @@ func TestAnInstanceIsHandedWhatItWillSoonBegin(t *testing.T) {
 		{name: "slower requests", service: 7 * time.Millisecond, queued: 50, want: 2},
 		{name: "slow ones", service: 30 * time.Millisecond, queued: 50, want: 0},
 		{name: "some pass others", service: time.Millisecond, queued: 50, ranked: true, want: 1},
+		{name: "one has run for long", service: time.Millisecond, queued: 50, slow: true, want: 1},
 	} {
 		p, in := poolOfOne(1)
 		for range 100 {
@@ -36,7 +37,11 @@ func TestAnInstanceIsHandedWhatItWillSoonBegin(t *testing.T) {
 			first.Rank = chain.Terms{Priority: 1}.RankAt(0)
 		}
 		p.Enqueue(first)
+		if c.slow {
+			p.running = []running{{on: in, since: p.host.Now() - 2*pool.SlowRequest}}
+		}
 		p.Release(in)
+		p.running = nil
 		if got := in.Busy - in.Lanes; got != c.want || p.Queued() != c.queued {
 			t.Errorf("%s: %d follow, want %d; %d count as queued, want %d", c.name, got, c.want, p.Queued(), c.queued)
 		}

@@ -98,7 +98,7 @@ type Pool struct {
 	calmAt      time.Duration // when a request last had no wait here, or found no instance
 	spiltAt     time.Duration // when one last waited in vain
 
-	rankedUntil time.Duration // until when requests are expected to pass others in the queue
+	unevenUntil time.Duration // until when some requests are expected to pass others, or to be slow
 
 	staying staying
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/chain"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
@@ -15,8 +16,8 @@ const maxQueue = 4096
 // lookAgain is how often a pool is sized while it has a queue. Behind slow requests nothing else happens that would do it.
 const lookAgain = 10 * time.Millisecond
 
-// ranksLinger is how long a pool expects further requests that pass others, once one has.
-const ranksLinger = 5 * time.Second
+// unevenLingers is how long a pool expects further requests that pass others or are slow, once it has had one.
+const unevenLingers = 5 * time.Second
 
 // A Waiter is a request's place in the queue, which is in the order of Rank, and first come, first served within one.
 type Waiter struct {
@@ -63,7 +64,7 @@ func (p *Pool) Enqueue(w *Waiter) bool {
 	w.since = p.host.Now()
 	ahead, passed := p.placeFor(w.Rank)
 	if passed > 0 {
-		p.rankedUntil = w.since + ranksLinger
+		p.unevenUntil = w.since + unevenLingers
 	}
 	if ahead != nil {
 		w.place = p.queue.InsertAfter(w, ahead)
@@ -170,10 +171,18 @@ func (p *Pool) mayLineUp(in *Instance) bool {
 		in.Busy-in.Lanes < p.followers() && p.mayKeepAll() && !p.Mixed() && p.window() == 0 && p.bonds == 0
 }
 
-// followers is how many requests may wait at each instance. Nothing passes those, so it is one at most while ranks are mixed.
+// followers is how many requests may wait at each instance. Nothing passes those, and they have already been
+// found to be within their clients' shares. So it is one at most while ranks are mixed, or some requests are slow.
 func (p *Pool) followers() int {
 	followers := p.Sizer.Followers(p.ready, p.Queued())
-	if followers > 1 && p.host.Now() < p.rankedUntil {
+	if followers <= 1 {
+		return followers
+	}
+	now := p.host.Now()
+	if len(p.running) > 0 && now > p.running[0].since+pool.SlowRequest {
+		p.unevenUntil = now + unevenLingers
+	}
+	if now < p.unevenUntil {
 		return 1
 	}
 	return followers

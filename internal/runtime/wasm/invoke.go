@@ -28,7 +28,7 @@ func (in *instance) InvokePipelined(ctx context.Context, dst, request []byte, pa
 	exchange.Answer, time.Duration, error) {
 	r, err := in.run(ctx, dst, request, patience, in.fn.Timeout)
 	var took time.Duration
-	if r != nil {
+	if r != nil && err != runtime.ErrOccupied { // a wait in line is no use of the instance
 		took = time.Since(r.began)
 	}
 	switch {

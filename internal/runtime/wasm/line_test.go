@@ -120,6 +120,19 @@ func TestFollowersRunInTurnThoughOneLeaves(t *testing.T) {
 	}
 }
 
+func TestAWaitInLineIsNoUseOfTheInstance(t *testing.T) {
+	clone := unruly(t).clone(t)
+	syscall.Kill(clone.PID(), syscall.SIGSTOP)
+	defer clone.Kill()
+	eventually(t, "it has stopped", func() bool { return processState(clone.PID()) == "T" })
+	wasm.HoldLane(clone)
+	request := abi.AppendRequest(nil, "GET", "/", "test", nil, nil)
+	_, took, err := clone.(runtime.Pipeliner).InvokePipelined(t.Context(), nil, request, time.Millisecond)
+	if !errors.Is(err, runtime.ErrOccupied) || took != 0 {
+		t.Errorf("got %v, having had the instance for %v", err, took)
+	}
+}
+
 func TestFollowerOfARequestThatDiesHasNotStarted(t *testing.T) {
 	s := unruly(t)
 	w := newWitness(t, &s)
