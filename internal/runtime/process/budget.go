@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/image/pager"
+	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
@@ -27,6 +29,14 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 			return err
 		}
 	}
+	var err error
+	if p.Gathered, err = w.gather(clone); err != nil {
+		return err
+	}
+	close(w.whole)
+	if err := clone.pages.Finish(); err != nil {
+		return err
+	}
 	used, err := clone.cell.Measure(w.runtime.ctx)
 	if err != nil {
 		return err
@@ -42,6 +52,20 @@ func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 	p.Reconnects, p.Echoes = parent.reopened, clone.kept.serverEchoes() && w.fn.Env[reseed.Switch] != "off"
 	w.state, err = json.Marshal(p)
 	return err
+}
+
+// gather keeps copies of the lone pages that a trial clone has touched since its first sample. They go at the memory's end.
+func (w *warmup) gather(clone *instance) (g pager.Gathered, err error) {
+	hot := map[int]bool{}
+	for _, offset := range w.hot { // which no longer changes
+		hot[int(offset/snapshot.ChunkSize)] = true
+	}
+	if w.gathered, g.Pages, err = clone.pages.Gather(w.memory, func(chunk int) bool { return hot[chunk] }); err != nil || g.Pages == 0 {
+		return g, err
+	}
+	memory, err := w.pagesAndFiles()
+	g.At = uint64(nextChunk(memory.Size()))
+	return g, err
 }
 
 // loadClone sends a trial clone samples. If its parent was rehearsed, it reports how much the clone still had to compile.

@@ -173,6 +173,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	if err != nil {
 		return err
 	}
+	pages.UseGathered(t.platform.Gathered)
 	if in.pages = pages; b.trace != nil {
 		pages.Trace(*b.trace)
 	} else if b.premaps {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 	"lukechampine.com/blake3"
 
+	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
@@ -60,6 +61,8 @@ type platform struct {
 	// InputHolder is the process that a refresh has given input, which a fresh start would lack. It is 0 if none has.
 	InputHolder int   `json:",omitempty"`
 	PagesBytes  int64 `json:",omitempty"` // the size of the processes' pages
+
+	Gathered pager.Gathered `json:",omitzero"`
 
 	ExposedUser uint32 `json:",omitempty"` // see checkNamesake
 

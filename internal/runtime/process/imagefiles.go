@@ -51,7 +51,7 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 	if err := errors.Join(err, c.keepChanges(j, parent, limit)); err != nil {
 		return err
 	}
-	c.start = size + -size&(snapshot.ChunkSize-1)
+	c.start = nextChunk(size)
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
 	inodes, copies := planCopies(parent, held, warn)
@@ -64,7 +64,7 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 
 // addTo completes a snapshot's contents. What trial clones have read is sent first.
 func (c *container) addTo(contents *snapshot.Contents) {
-	contents.Memory, contents.Layers = c.memory, oci.Layers(c.original, c.start)
+	contents.Layers = oci.Layers(c.original, c.start)
 	contents.Hot = append(c.clonesRead.stop(), contents.Hot...)
 }
 
@@ -175,6 +175,8 @@ func (r *chunkRecorder) stop() []int64 {
 	r.from = nil
 	return r.offsets
 }
+
+func nextChunk(offset int64) int64 { return offset + -offset&(snapshot.ChunkSize-1) }
 
 func sectionOf(content []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))

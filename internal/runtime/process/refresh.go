@@ -107,7 +107,7 @@ func (w *warmup) unpackBase(t *template) (err error) {
 	if t.checkpoint, err = t.checkpoint.AsOriginal(root, img.MemoryFile()); err != nil || !w.base.platform.Image {
 		return err
 	}
-	memory := io.NewSectionReader(img.MemoryFile(), 0, img.Manifest().MemoryBytes)
+	memory := io.NewSectionReader(img.MemoryFile(), 0, cmp.Or(int64(w.base.platform.Gathered.At), img.Manifest().MemoryBytes))
 	if w.container, err = t.image.reopen(t.jail, memory, warden.AccountOf(w.fn.Name)); err != nil {
 		return err
 	}

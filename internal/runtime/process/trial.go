@@ -168,7 +168,8 @@ func (w *warmup) measureClone(ctx context.Context, t *template, parent parentEvi
 		err = clone.Settle(ctx)
 	}
 	if err == nil {
-		close(w.whole) // no further chunk is hot
+		w.endBirth()
+		clone.pages.Survey()
 		err = w.weigh(clone, parent)
 	}
 	if err == nil && len(parent.held) > 0 {

@@ -24,7 +24,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/runtime/reads"
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 const (
@@ -51,9 +50,12 @@ type warmup struct {
 
 	container *container // nil unless the function has an image
 
+	gathered []byte // see pager.Gathered
+
 	whole chan struct{} // closed once trial clones may have all the memory
-	mu    sync.Mutex    // guards hot
+	mu    sync.Mutex    // guards the rest
 	hot   []int64
+	born  bool // the last trial clone has answered its first sample
 }
 
 func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact runtime.Artifact,
@@ -70,19 +72,32 @@ func (w *warmup) snapshot(ctx context.Context, progress runtime.Progress) (_ sna
 	}
 	w.progress, w.whole = progress.Redacted(w.redactor.Redact), make(chan struct{})
 	err = w.run(withWatcher(ctx, progress))
-	size, seekErr := w.memory.Seek(0, io.SeekEnd)
+	memory, seekErr := w.pagesAndFiles()
 	if err := cmp.Or(err, seekErr); err != nil {
 		w.Close()
 		return snapshot.Contents{}, nil, w.redactor.RedactError(err)
 	}
 	contents := snapshot.Contents{
-		Runtime: manifest.RuntimeProcess, State: w.state, Hot: w.takeHot(),
-		Code: io.NewSectionReader(bytes.NewReader(w.code.Bytes()), 0, int64(w.code.Len())), Memory: io.NewSectionReader(w.memory, 0, size),
+		Runtime: manifest.RuntimeProcess, State: w.state, Hot: w.takeHot(), Code: sectionOf(w.code.Bytes()), Memory: memory,
+	}
+	if at := nextChunk(memory.Size()); len(w.gathered) > 0 {
+		for contents.Memory = join(memory, at, sectionOf(w.gathered)); at < contents.Memory.Size(); at += snapshot.ChunkSize {
+			contents.Hot = append(contents.Hot, at)
+		}
 	}
 	if w.container != nil {
 		w.container.addTo(&contents)
 	}
 	return contents, w, nil
+}
+
+// pagesAndFiles is the snapshot's memory, but for the gathered pages.
+func (w *warmup) pagesAndFiles() (*io.SectionReader, error) {
+	if w.container != nil {
+		return w.container.memory, nil
+	}
+	size, err := w.memory.Seek(0, io.SeekEnd)
+	return io.NewSectionReader(w.memory, 0, size), err
 }
 
 func (w *warmup) run(ctx context.Context) error {
@@ -208,6 +223,13 @@ func (w *warmup) takeHot() (hot []int64) {
 	return hot
 }
 
+// endBirth makes no further chunk hot.
+func (w *warmup) endBirth() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.born = true
+}
+
 // Whole implements pager.Source. Until it is, each chunk is asked for.
 func (w *warmup) Whole() <-chan struct{} { return w.whole }
 
@@ -215,7 +237,7 @@ func (w *warmup) Whole() <-chan struct{} { return w.whole }
 func (w *warmup) WithMemory(_ context.Context, chunk int, use func([]byte)) error {
 	offset, plain := int64(chunk)*snapshot.ChunkSize, make([]byte, snapshot.ChunkSize)
 	w.mu.Lock()
-	if !poll.Closed(w.whole) && !slices.Contains(w.hot, offset) {
+	if !w.born && !slices.Contains(w.hot, offset) {
 		w.hot = append(w.hot, offset)
 	}
 	w.mu.Unlock()

@@ -9,10 +9,11 @@ import (
 // finishStep is how much is filled between two looks for faults. Mapping it takes about 35 µs.
 const finishStep = 512 << 10
 
-// finish gives the tree every page that it has yet to ask for, and hands its
+// Finish gives the tree every page that it has yet to ask for, and hands its
 // anonymous mappings back to the kernel. After that a fault comes here only
 // where a shared page has been freed, since the kernel would bring its old bytes back.
-func (p *Pager) finish() error {
+// It comes by itself once the source is whole, and need only be called to wait for it.
+func (p *Pager) Finish() error {
 	for _, shared := range []bool{false, true} {
 		err := p.eachSpace(func(s *space, fd uffd.FD) error {
 			if err := s.fillRest(fd, shared); err != nil || shared {

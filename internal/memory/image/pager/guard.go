@@ -27,6 +27,9 @@ func (p *Pager) Guard(hot func(chunk int) bool) error {
 			})
 		})
 	}
+	if err == nil && (!poll.Closed(p.source.Whole()) || p.Touched() != nil) {
+		err = p.fillGathered()
+	}
 	p.mu.Lock() // orders the addition to running before Close's wait
 	defer p.mu.Unlock()
 	if err = cmp.Or(err, p.ctx.Err()); err != nil {
@@ -37,7 +40,7 @@ func (p *Pager) Guard(hot func(chunk int) bool) error {
 		select {
 		case <-p.source.Whole():
 			p.awaitTrace()
-			if err := p.finish(); err != nil {
+			if err := p.Finish(); err != nil {
 				p.stopped(err)
 			}
 		case <-p.ctx.Done():

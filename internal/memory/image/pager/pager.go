@@ -83,6 +83,9 @@ type Pager struct {
 	trace   trace
 	premaps bool
 
+	survey   survey
+	gathered Gathered
+
 	releasing   sync.Mutex // guards the next two, and is held while mappings are registered or unregistered
 	everShared  []Extent   // those of all processes, in no order
 	sharedMoved bool

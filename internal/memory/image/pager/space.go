@@ -234,7 +234,7 @@ func (s *space) resolve(fd uffd.FD, page uint64) error {
 	default:
 		s.streak++
 	}
-	if !run.Shared && s.streak < scanStreak {
+	if alone := s.pager.survey.note(run.Offset + page - run.Start); alone || !run.Shared && s.streak < scanStreak {
 		run = run.clip(page, page+pageSize)
 	}
 	return s.withFiller(run, func(fill filler) error { return place(fd, page, run, fill) })
