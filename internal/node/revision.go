@@ -60,6 +60,7 @@ func (r *revision) holdsDeletedSecret() bool {
 func (r *revision) Fit() rules.Fit {
 	r.askRuntime()
 	fit := rules.Fit{Known: r.fitness.known, Err: r.fitness.Err, OwnBytes: r.fitness.CopyBytes, DirtyBytes: r.Spec.DirtyBudgetBytes}
+	fit.CostlyForks = r.fitness.CostlyForks
 	if r.fitness.ColdOnly || !r.Spec.ClonedAt(r.loop.clock.Now()) || len(r.loop.catalog.View().Lacking(r.Spec)) > 0 {
 		fit.Cold, fit.StartTime, fit.OwnBytes = true, r.Spec.Start.Took, r.Spec.Start.Bytes
 	}

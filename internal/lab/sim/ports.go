@@ -182,7 +182,7 @@ func (p poolPort) Dismiss(why string) {
 
 // Fit implements rules.Program, as does the next.
 func (s *snapshot) Fit() rules.Fit {
-	fit, w := rules.Fit{Known: true}, s.fn.world
+	fit, w := rules.Fit{Known: true, CostlyForks: s.fn.costs.Servers}, s.fn.world
 	if private := int64(s.fn.costs.PrivateMB * 1e6); s.fn.costs.Servers {
 		fit.OwnBytes = private
 	} else {

@@ -39,7 +39,9 @@ func (f *Function) syncLazy() {
 		f.lazy = lazyState{}
 		return
 	}
-	last, next := f.lazy.forecast, workset.Predict(copies.Arrival, f.record.Deadline, f.lazy.forecast)
+	a := copies.Arrival
+	a.CostlyForks = f.main.fit.CostlyForks
+	last, next := f.lazy.forecast, workset.Predict(a, f.record.Deadline, f.lazy.forecast)
 	f.lazy.forecast, f.lazy.arriving = next, true
 	n.forecastAt = min(n.forecastAt, n.now+forecastEvery)
 	if next.Start != last.Start || next.InTime != last.InTime {
@@ -47,7 +49,6 @@ func (f *Function) syncLazy() {
 	}
 	if next.InTime && !f.lazy.announced {
 		f.lazy.announced = true
-		a := copies.Arrival
 		f.log(event.WorkingSet, fmt.Sprintf(
 			"with %d of %d chunks here, %d in the set, and a fault taking %v, a request would wait %v for pages",
 			a.Chunks-a.Missing, a.Chunks, a.SetChunks, a.Fault.Round(time.Millisecond/10), next.Stall.Round(time.Millisecond/10)))

@@ -183,6 +183,7 @@ type Fit struct {
 	StartTime time.Duration
 	// An instance needs OwnBytes from its start, and may dirty DirtyBytes more. Without the first, only room limits their number.
 	OwnBytes, DirtyBytes int64
+	CostlyForks          bool // a clone takes long to start, as a server's does
 }
 
 // Fits reports whether the node can run the revision.

@@ -8,8 +8,9 @@ const (
 	// Data that is used together was mostly allocated together. So once blockHits
 	// chunks of a block of blockChunks were touched, all of it counts as in use.
 	// A range of any size is then known after a few touches for each block, and a
-	// lone touch still costs only its own chunk.
-	blockChunks, blockHits = 32, 4
+	// lone touch still costs only its own chunk. A moving collector scatters small objects
+	// over all of a heap, so that a fifth of any block is touched; fewer hits would take it all.
+	blockChunks, blockHits = 32, 12
 	// window is the fewest requests over which misses are counted. It must be
 	// short, to forget the first requests, for which everything was new.
 	window = 16

@@ -17,6 +17,8 @@ const (
 	leastStall = 50 * time.Microsecond
 	// Clones are started startAhead before the set or the whole image is expected, to be ready when it is here.
 	startAhead = 100 * time.Millisecond
+	// A server's lazy clone takes costlyStart, and is started that long before the set.
+	costlyStart = 400 * time.Millisecond
 	// leastLead is how long before the whole image lazy clones must be able to serve. Otherwise
 	// they would take more from the copy, in CPU and in faults, than they served.
 	leastLead = 200 * time.Millisecond
@@ -50,6 +52,7 @@ type Arrival struct {
 	Fault       time.Duration // what one takes; 0 if unknown
 	Far         bool          // faults go to another site
 	SharedCores bool          // other nodes run on them
+	CostlyForks bool          // as a server's are
 	Eager       bool          // clones are to start and be ready however slow they are
 }
 
@@ -81,7 +84,11 @@ func Predict(a Arrival, deadline time.Duration, last Forecast) Forecast {
 	}
 
 	now := inTime(misses, fault, deadline)
-	soon := (last.Start || timeFor(a.SetMissing) <= startAhead) && inTime(whenSetIsHere, fault, deadline)
+	ahead := startAhead
+	if a.CostlyForks {
+		ahead = costlyStart
+	}
+	soon := (last.Start || timeFor(a.SetMissing) <= ahead) && inTime(whenSetIsHere, fault, deadline)
 	stall, left := time.Duration(misses*float64(fault)), timeFor(a.Missing)
 	// Each peer makes the same faults for itself, and to a far parent they all cross the site's link.
 	cheap := func(mostMissing float64) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/image/pager"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
@@ -35,7 +36,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	in := r.newInstance(spec.ID, spec.Function)
 	in.kept.echoed = t.platform.Echoes
 	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
-	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: files, premaps: img.IsQuickToMap()}
+	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img), files: files, premaps: img.IsQuickToMap()}
 	if spec.Hold != nil {
 		b.hold = func() error {
 			if !t.hadSpare.Swap(true) {
@@ -57,9 +58,15 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	return in, nil
 }
 
-// hotChunks tells the chunks of memory that the deploy's trial clone touched first.
-func hotChunks(m snapshot.Manifest) func(chunk int) bool {
-	return func(chunk int) bool { return m.Hot.Has(m.CodeChunks() + chunk) }
+// hotChunks tells the chunks of memory that a clone is given before it runs: those that the deploy's trial
+// clone touched first, or of an image that is arriving, what has come of the working set.
+func hotChunks(img *image.Image) func(chunk int) bool {
+	m := img.Manifest()
+	hot, first := m.Hot, m.CodeChunks()
+	if !poll.Closed(img.Whole()) {
+		hot, _ = img.WorkingSet()
+	}
+	return func(chunk int) bool { return hot.Has(first+chunk) && img.Has(first+chunk) }
 }
 
 func traceOf(spec runtime.CloneSpec) *snapshot.Manifest {

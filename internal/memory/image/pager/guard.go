@@ -16,11 +16,11 @@ var errTouched = errors.New("CRIU touches memory that would be shared; set share
 // Guard must come once the whole tree has been restored, and before it runs. Intercepted
 // calls are the restorer's until then, and are let through.
 //
-// If the source is whole, the chunks that are hot are filled at once, which costs far
-// less than a fault for each. hot may be nil. The rest follows in the background.
+// The chunks that are hot are filled at once, which costs far less than a fault for
+// each. They should be in the source. hot may be nil. The rest follows in the background.
 func (p *Pager) Guard(hot func(chunk int) bool) error {
 	err := cmp.Or(p.registerShared(), p.eachSpace((*space).clearMarks))
-	if err == nil && hot != nil && poll.Closed(p.source.Whole()) {
+	if err == nil && hot != nil {
 		err = p.eachSpace(func(s *space, fd uffd.FD) error {
 			return s.do(fd, func() error {
 				return s.fillAll(fd, slices.DeleteFunc(slices.Clone(s.ledger.extents), s.isPremapped).inChunks(hot))
