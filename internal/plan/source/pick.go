@@ -260,9 +260,12 @@ func (m *Machine) refill(c *conn) {
 func (m *Machine) leastAsk(c *conn) int { return max(1, min(m.config.Run, int(c.size)/2)) }
 
 // askRun asks for a chunk and the open ones after it in its run, up to so many. It takes
-// them out of the open ones, and returns their number.
+// them out of the open ones, and returns their number. One of the working set, which may
+// be of lone chunks, brings along only others of that.
 func (m *Machine) askRun(c *conn, open Set, chunk, most int) (count int) {
-	for end := min((chunk/m.config.Run+1)*m.config.Run, m.config.Chunks, chunk+most); chunk+count < end && open.Has(chunk+count); count++ {
+	set := m.byPriority[workingSet]
+	joins := func(next int) bool { return open.Has(next) && (set.Has(next) || !set.Has(chunk)) }
+	for end := min((chunk/m.config.Run+1)*m.config.Run, m.config.Chunks, chunk+most); chunk+count < end && joins(chunk+count); count++ {
 		open[(chunk+count)/64] &^= 1 << ((chunk + count) % 64)
 	}
 	m.ask(c, chunk, count)
