@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -93,6 +94,8 @@ type Fetch struct {
 	abort   context.CancelCauseFunc
 	began   time.Time
 	status  Status // only Run's goroutine uses it
+
+	stragglers workset.Stragglers // likewise
 
 	mu      sync.Mutex // guards the fields below
 	machine *source.Machine
@@ -216,6 +219,7 @@ func (f *Fetch) tick(faults *image.Cursor) {
 	have := f.sink.Bitmap()
 	var faulted []int
 	if faults != nil {
+		f.wantStragglers(have)
 		for i, ok := faults.Next(); ok; i, ok = faults.Next() {
 			faulted = append(faulted, i)
 		}
