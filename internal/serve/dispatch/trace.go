@@ -26,8 +26,8 @@ const (
 	// A look that was only kept from a core must not leave children with an early estimate.
 	traceEvery, traceAtLeastEvery = 5 * time.Millisecond, 40 * time.Millisecond
 	// A node with no room for a new clone replaces one. That is done at most so often, and
-	// only if it has so many, and they start so quickly, that it is hardly missed.
-	replaceEvery, replaceAmong, replaceWithin = 5 * time.Second, 4, 100 * time.Millisecond
+	// only if it has so many, and they start so quickly, that its loss is soon made up for by its children's.
+	replaceEvery, replaceAmong, replaceWithin = 5 * time.Second, 4, 300 * time.Millisecond
 )
 
 // wantsTrace says whether a fork should be traced, with mu held. A queue is the
@@ -67,7 +67,7 @@ func (p *Pool) makeRoomToTrace() {
 	}
 	full := p.rules.Ready() >= replaceAmong && p.rules.Ready() == p.rules.Allowed() && p.rules.Waiting() >= p.rules.Ready()
 	oldest := slices.IndexFunc(p.rules.All(), func(in *instances.Instance) bool { return in.Ready && in.Streams.Open() == 0 })
-	if full && oldest >= 0 && !source.CostlyForks && p.rules.Sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
+	if full && oldest >= 0 && !source.Cold && p.rules.Sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
 		p.replacedAt = time.Now()
 		p.rules.Retire(p.rules.All()[oldest], instances.Dismissed, "a new clone is to show what requests read now")
 	}
