@@ -243,3 +243,16 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+// glibc from 2.41 and BoringSSL keep random state there, which a clone's workers would else share.
+func TestPagesThatForksMustNotInheritStaySoInAClone(t *testing.T) {
+	bothWays(t, func(t *testing.T) {
+		s := warmUnruly(t, `area.madvise(18, 500 * PAGE, PAGE) # MADV_WIPEONFORK, in the midst of what clones map`)
+		lazy, _ := s.lazy()
+		for _, in := range []runtime.Instance{s.clone(s.onStandby()), s.clone(lazy.Image)} {
+			expect(t, in, `born = look(500, 1); area[500 * PAGE] = 1
+child = os.fork() or os._exit(look(499, 1) + look(500, 1) + look(501, 1) != "intactzerosintact")
+answer = born, os.waitpid(child, 0)[1]`, "('zeros', 0)")
+		}
+	})
+}

@@ -25,7 +25,7 @@ const (
 
 // bridge returns the lazy extents with those of such holes. If a hole has no mapping, the areas on its two sides become
 // one: to the program that is as if another part of it had been given those addresses.
-func bridge(space *mm.MmEntry, lazy, eager pager.Extents, pinned []uint64) (all pager.Extents) {
+func bridge(space *mm.MmEntry, lazy, eager, wiped pager.Extents, pinned []uint64) (all pager.Extents) {
 	var areas []*vma.VmaEntry
 	var last pager.Extent // the run before, if it is to be shared
 	var pages, holes uint64
@@ -35,7 +35,7 @@ func bridge(space *mm.MmEntry, lazy, eager pager.Extents, pinned []uint64) (all 
 			hole := pager.Extent{Start: last.End, End: run.Start, Offset: noPages}
 			width, shared := hole.End-hole.Start, isShared(area, run, pinned)
 			joins := shared && last.End > 0 && width <= widestHole && (holes+width)*holesPart <= pages+run.End-run.Start &&
-				len(eager.Within(hole.Start, hole.End)) == 0
+				len(eager.Within(hole.Start, hole.End))+len(wiped.Within(hole.Start, hole.End)) == 0
 			if newest := len(areas) - 1; joins && hole.Start <= areas[newest].GetStart() { // the last run lies in another area
 				if before := areas[newest-1]; hole.Start <= before.GetEnd() && hole.Start > before.GetStart() && areAlike(before, area) {
 					before.End, areas = new(area.GetEnd()), areas[:newest]

@@ -293,7 +293,7 @@ func (s *splitter) split(pid int, smaps string, pinned []uint64) (pager.Extents,
 		lazy = lazy.Without(area.Start, area.End)
 	}
 	if s.shares {
-		lazy = bridge(space, lazy, eager, pinned)
+		lazy = bridge(space, lazy, eager, wiped, pinned)
 	}
 	if lazy, err = s.store(pages, lazy); err != nil {
 		return nil, err

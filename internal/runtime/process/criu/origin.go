@@ -134,8 +134,8 @@ func (s *splitter) rejoin(pid int, memory io.ReaderAt, lazy pager.Extents, flags
 	})
 }
 
-// markWiped asks again that a restored parent's areas be wiped on a fork, which CRIU 3.17 forgets. Its
-// next checkpoint would else pass them on, and with them the same random state to every clone.
+// markWiped asks again that a restored process's areas be wiped on a fork, which CRIU 3.17 forgets. Its forks,
+// and the clones of its next checkpoint, would else all have the same random state.
 func markWiped(cell *jail.Cell, origins map[int]Origin) error {
 	for inner, origin := range origins {
 		if len(origin.Wiped) == 0 {

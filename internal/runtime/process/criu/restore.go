@@ -60,7 +60,8 @@ func (t *Tool) Restore(ctx context.Context, r *Restoration) (pid int, err error)
 	}
 	if r.Pager != nil {
 		err = r.Pager.Guard(r.Hot)
-	} else {
+	}
+	if err == nil {
 		err = markWiped(r.Cell, r.Origins)
 	}
 	if err != nil {
