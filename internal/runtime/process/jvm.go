@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	goruntime "runtime"
 	"strings"
 	"time"
 
@@ -24,6 +25,18 @@ import (
 // dropGarbage leaves the heap 60% full, and at G1's usual 45% each clone would mark all of it after its first collection.
 const parentJVMOptions = "-XX:+StartAttachListener -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 " +
 	"-XX:InitiatingHeapOccupancyPercent=70"
+
+// collectorThreads goes by the heap, where HotSpot goes by the machine. On 32 cores each clone
+// would else restore some 40 threads for its collector. See journal/decisions/start-cost.md.
+func collectorThreads(memoryLimit int64) string {
+	const bytesEach, least = 256 << 20, 2
+	// HotSpot takes one for each of the first eight cores, and five for each further eight.
+	cores := int64(goruntime.NumCPU())
+	if threads := max(memoryLimit/bytesEach, least); threads < min(cores, 8+(cores-8)*5/8) {
+		return fmt.Sprint(" -XX:ParallelGCThreads=", threads)
+	}
+	return ""
+}
 
 const (
 	// uncommitDelay outlasts the 100 ms for which G1 keeps the regions that it has given up.

@@ -90,7 +90,7 @@ func environment(fn manifest.Function, c *container, given startSecrets, hostnam
 func forCloning(root *os.Root, fn manifest.Function, env map[string]string) error {
 	env[warmupVariable] = "/" + warmupPath
 	prepend(env, "GODEBUG", "multipathtcp=0", ",") // CRIU cannot save Go's multipath sockets
-	prepend(env, "JAVA_TOOL_OPTIONS", parentJVMOptions, " ")
+	prepend(env, "JAVA_TOOL_OPTIONS", parentJVMOptions+collectorThreads(fn.MemoryLimitBytes), " ")
 	prepend(env, "RUBYOPT", reseed.RubyPeer(reseed.Dir), " ")
 	return errors.Join(
 		writeForAll(root, hostsPath, egress.HostsFile(egress.Routes(fn.ReachableHosts()))), writeForAll(root, warmupPath, nil),
