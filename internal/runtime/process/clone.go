@@ -37,6 +37,9 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	in.kept.echoed = t.platform.Echoes
 	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
 	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img), files: files, premaps: img.IsQuickToMap()}
+	if !poll.Closed(img.Whole()) {
+		b.arriving = img
+	}
 	if spec.Hold != nil {
 		b.hold = func() error {
 			if !t.hadSpare.Swap(true) {
@@ -58,15 +61,10 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	return in, nil
 }
 
-// hotChunks tells the chunks of memory that a clone is given before it runs: those that the deploy's trial
-// clone touched first, or of an image that is arriving, what has come of the working set.
+// hotChunks tells the chunks of memory that the deploy's trial clone touched first, as far as they have come.
 func hotChunks(img *image.Image) func(chunk int) bool {
 	m := img.Manifest()
-	hot, first := m.Hot, m.CodeChunks()
-	if !poll.Closed(img.Whole()) {
-		hot, _ = img.WorkingSet()
-	}
-	return func(chunk int) bool { return hot.Has(first+chunk) && img.Has(first+chunk) }
+	return func(chunk int) bool { return m.Hot.Has(m.CodeChunks()+chunk) && img.Has(m.CodeChunks()+chunk) }
 }
 
 func traceOf(spec runtime.CloneSpec) *snapshot.Manifest {
@@ -89,6 +87,8 @@ type birth struct {
 	premaps bool               // see Pager.Premap
 	hold    func() error       // see runtime.CloneSpec
 	overdue *overdueCalls
+
+	arriving *image.Image // unless it was whole
 
 	tap          egress.Tap
 	ahead        time.Duration // its monotonic clocks show that much more than the snapshot's age
@@ -211,6 +211,9 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	if err != nil {
 		in.end()
 		return fmt.Errorf("restoring: %w", err)
+	}
+	if b.arriving != nil {
+		go in.followArrivals(b.arriving)
 	}
 	in.wakeLoop()
 	return nil

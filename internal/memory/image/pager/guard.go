@@ -21,11 +21,7 @@ var errTouched = errors.New("CRIU touches memory that would be shared; set share
 func (p *Pager) Guard(hot func(chunk int) bool) error {
 	err := cmp.Or(p.registerShared(), p.eachSpace((*space).clearMarks))
 	if err == nil && hot != nil {
-		err = p.eachSpace(func(s *space, fd uffd.FD) error {
-			return s.do(fd, func() error {
-				return s.fillAll(fd, slices.DeleteFunc(slices.Clone(s.ledger.extents), s.isPremapped).inChunks(hot))
-			})
-		})
+		err = p.Fill(hot)
 	}
 	if err == nil && (!poll.Closed(p.source.Whole()) || p.Touched() != nil) {
 		err = p.fillGathered()
@@ -47,6 +43,16 @@ func (p *Pager) Guard(hot func(chunk int) bool) error {
 		}
 	})
 	return nil
+}
+
+// Fill gives the tree the pages of some chunks, which should be in the source.
+func (p *Pager) Fill(wanted func(chunk int) bool) error {
+	return p.eachSpace(func(s *space, fd uffd.FD) error {
+		return s.do(fd, func() error {
+			lacking := slices.DeleteFunc(slices.Clone(s.ledger.extents), func(e Extent) bool { return e.unsure || s.isPremapped(e) })
+			return s.fillAll(fd, lacking.inChunks(wanted))
+		})
+	})
 }
 
 // registerShared has every first touch of a shared extent reported, and fails if there has been one.
