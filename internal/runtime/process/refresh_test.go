@@ -3,12 +3,14 @@ package process_test
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
@@ -178,6 +180,25 @@ Handler.do_POST = post`).hooked()
 	if _, err := s.refresh("pass"); err != nil {
 		t.Errorf("with input, which only a refresh can take: %v", err)
 	}
+}
+
+func TestCheckoutsTakeNewPricesFromTheHookAlone(t *testing.T) {
+	cases := map[string]func(*testing.T){}
+	for _, name := range checkouts {
+		cases[name] = func(t *testing.T) {
+			fn, artifact := processtest.Example(t, name)
+			fn.Env["LOOKUPS"] = "1"
+			s := must(warm(t, fn, artifact).hooked().refresh("42 1000000\n"))
+			in := s.clone(s.whole())
+			if answer, _ := abi.ParseResponse(must(in.Invoke(t.Context(), nil, request("POST", "/refresh", "42 1")))); answer.Status/100 != 4 {
+				t.Errorf("a buyer's list of prices was answered with %d", answer.Status)
+			}
+			if got := ask(t, in, fn.SampleRequest()); !regexp.MustCompile(`"total_cents":200\d{4},`).MatchString(got) {
+				t.Errorf("two tickets at the new price came to %s", got)
+			}
+		}
+	}
+	inParallel(t, cases)
 }
 
 func TestRefreshHookIsRefusedWhereWorkersAreForked(t *testing.T) {
