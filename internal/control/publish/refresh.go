@@ -158,9 +158,9 @@ func (p *Publisher) runHook(ctx context.Context, r *catalog.Revision, input []by
 	}
 	defer unpin()
 	began := p.config.Now().UTC()
+	recorded, record := reads.WithRecord(ctx)
 	c, err := p.capture(ctx, r.Spec, rollout, progress, func(step runtime.Progress) (snapshot.Contents, io.Closer, error) {
-		ctx, record := reads.WithRecord(ctx)
-		contents, warm, err := refresher.Refresh(ctx, r.Spec, base, input, step)
+		contents, warm, err := refresher.Refresh(recorded, r.Spec, base, input, step)
 		if worse := record.WorseThan(withoutSizes(r.Spec)); err == nil && rollout.Automatic && worse != "" {
 			warm.Close()
 			err = errors.New("in its refresh " + worse)
@@ -169,8 +169,20 @@ func (p *Publisher) runHook(ctx context.Context, r *catalog.Revision, input []by
 	})
 	if err == nil && r.Spec.Clone.MaxAge != manifest.Never {
 		r.Spec.Start.At, r.Spec.Start.Node = began, p.config.Name
+		r.Spec.Start.Reads = withOddities(r.Spec.Start.Reads, record)
 	}
 	return c, err
+}
+
+// withOddities allows later refreshes what an accepted one has met. All else stays the start's, which replicas go by.
+func withOddities(start map[string]manifest.HostReads, refresh *reads.Record) map[string]manifest.HostReads {
+	all := refresh.Accepted(start)
+	for host, read := range all {
+		kept := start[host]
+		kept.Oddities = read.Oddities
+		all[host] = kept
+	}
+	return all
 }
 
 // withoutSizes is for judging a hook's calls, which may well ask only for what has changed since the start's.
