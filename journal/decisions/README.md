@@ -77,6 +77,7 @@ Read these first, in this order.
 
 - [surges](surges.md): copying on the first sign of a spike, before its size is known
 - [working-set](working-set.md): sending first what requests read, and when a lazy clone pays
+- [lazy-servers](lazy-servers.md): what a server's lazy clone waits for, and gathering a collector's lone pages
 - [touched-memory](touched-memory.md): a reserve of touched memory for the next image
 - [fresh-machines](fresh-machines.md): why Java lost on a machine's first run, and touched memory for new clones
 - [overwriting](overwriting.md): one image in another's memory, and why the disk was no second tier. **Superseded** in that by [disk-cache](disk-cache.md)

@@ -32,7 +32,10 @@ end of connections, the checkpoint and the trial clones. No check is written twi
 
 **A wrong guess, which a test caught.** We took the restored parent to have the first one's mappings. CRIU 3.17 forgets `MADV_WIPEONFORK`, so the second checkpoint wiped
 nothing, and every clone drew the same numbers in Node.js, Java and Python. The deploy's comparison of ids would have seen that only in a sample that shows one. The node now
-gives that advice again. The restored parent also has a time namespace of its own, so its clocks' image is renamed to read like the first.
+gives that advice again. **Clones had lost it too, all along:** a clone's forks inherited the random state that glibc from 2.41 and BoringSSL keep there, so two workers that it forked could draw alike. That is
+mended in the same way, for snapshots from now on; we showed the inherited page, and no repeated number.
+
+The restored parent also has a time namespace of its own, so its clocks' image is renamed to read like the first.
 
 ## Figures
 

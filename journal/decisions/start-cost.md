@@ -95,3 +95,17 @@ Four quiet cores each of a 32-core EPYC VM, with `perf record -C` over 40 starts
 So moving it would save about 5 ms, and needs a warden without `archive/tar`. A second program would save 7, and would have to be shipped. Neither was built, since Node.js needs 26 and Java 38.
 Only a restorer of our own has that much: CRIU takes 21 and 44, of which 7 are its own start.
 Page tables take about 19 ms with their end. Huge entries would only move that into the first requests, since the checkout writes all over its heap.
+
+## A third look
+
+`perf` showed no new large item in Java: mapping ahead takes 15 ms and its undoing 9, copying the pages that are not shared 7, looking at threads 8, and the warden's initialisers 6.
+But on a large machine **a third of a JVM's threads are its collector's,** since HotSpot counts cores, and the deploy's two full collections start them all. A parent now gets one worker for each 256 MB of
+its limit, if that is fewer. The checkout, told that it has 32 cores, in three pairs side by side on 16 busy ones; `perf stat` over 30 starts with their ends, without the kernel's threads:
+
+| Workers | The collector's threads | CPU for a start, ms | The deploy, s | The slowest of 32,000 answers, ms |
+|---|---|---|---|---|
+| 23, as before | 35 to 37 | 203, 201, 197 | 17.0, 22.0, 21.1 | 19, 38, 41 |
+| **4** | 9 | 180, 159, 158 | 17.1, 21.1, 19.5 | 21, 26, 24 |
+
+That is 0.8 to 0.9 times on such a machine, and nothing on four cores. It was not timed beside c03f4e22; by multiplication Java is at about 0.65 there. A heap of many GB keeps all its workers, and the manifest's own
+`-XX:ParallelGCThreads` wins. Each process of a clone now takes about 1.4 ms more, to [mark its wiped pages](server-refresh.md#what-had-to-be-minded) again. **0.6 is still missed,** in Node.js by far.

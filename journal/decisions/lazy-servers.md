@@ -1,0 +1,62 @@
+# Lazy forks of servers
+
+**Problem.** With a tenth of the heap in use, a lazy fork of a Go function loses a fifth of what a full one does ([working-set](working-set.md)). For servers it lost three quarters.
+
+**Roofline.** No clone can serve before the chunks that it reads have come. They are a quarter of the image in both checkouts, as the next table shows, where they are a sixth in Go.
+With 0.2 s to decide and connect, and a copy of 2.5 s, that is 0.8 s against 3: **0.27 at best,** on idle cores and with the set known from the first moment.
+
+## What a lazy clone waits for
+
+One clone of each checkout, from a container image, was fed only what it faulted on, over 2,500 requests for one show. Two shows each; chunks of 64 KiB:
+
+| | The image | To start and answer the sample | The show's data | The collector | The set as it was learnt |
+|---|---|---|---|---|---|
+| Node.js | 13,500 | 710 | 2,950, 2,900 | 1,840 more, all in one request | 11,300 |
+| Java | 15,900 | 870 | 3,500, 2,500 | none | 7,000 and growing |
+
+- **The restore is not it.** With the deploy's hot chunks a start makes 0 to 11 faults.
+- **V8's scavenger reads the head of every 256 KB block of the old heap,** at about the 130th request. That is 10 MB of pages in 170 MB of chunks. A lazy clone would stop there for
+  2,650 faults in a row.
+- **The set was learnt badly.** A show's strings lie together, in 800 chunks, but the collectors have moved its small objects all over the heap, into one chunk in five. Four touches
+  made the learner take a block of 32, so it took nearly all. Node.js's clones then started 0.3 s before the image was whole.
+- **A wanted chunk brought up to three unwanted ones,** since chunks are asked for in runs of four.
+- **Clones started 100 ms before their set was due,** and take 300 to 800 ms.
+- **On full cores, the faults on chunks that have come.** On machines clones were ready after 0.9 to 2 s, and the fleet reached its rate only after 4.5 s. Each first touch went through the node.
+
+## What was changed
+
+**Lone pages are gathered.** The deploy's last trial clone faults page by page during its samples. Where it touched at most four pages of a chunk, the snapshot gets second copies of
+them, side by side at its end. A lazy or traced clone is given those as its own before it runs, which to the pager is as if it had written to them. The layout of the heap is unchanged, so whole
+clones and earlier nodes ignore them. It knows nothing of V8.
+
+| Node.js | Hot chunks | Then for the show, and the collector | All |
+|---|---|---|---|
+| before | 710 | 4,820, 4,750 | 5,500 |
+| the touched pages | 930 | 3,060, 3,210 | 4,070 |
+| **and the page before each** | 1,070 | 2,420, 2,560 | **3,560** |
+
+That costs the image 22 MB, or 3%, and a lazy clone as much of its own. Java's has 2 MB. A deploy whose samples call a host sends too few to see a scavenge, and gathers nothing.
+
+**A block joins the set at 12 touches.** From the same traces: the set's size, and the misses of a request, after so many traced requests.
+
+| Touches | Node.js: 60 | 200 | 400 | Java: 60 | 200 | 400 |
+|---|---|---|---|---|---|---|
+| 4 | 3,900, 4.2 | 6,700, 0.3 | 7,300, 1.1 | 4,300, 2.7 | 6,200, 1.1 | 7,200, 0.1 |
+| 8 | 2,700, 4.9 | 3,300, 1.2 | 3,800, 1.7 | 3,200, 5.5 | 4,700, 1.6 | 5,700, 0.6 |
+| **12** | 2,700, 4.9 | 3,100, 1.2 | 3,300, 1.8 | 2,500, 8.8 | 4,100, 2.1 | 4,800, 0.8 |
+| never | 2,400, 9.9 | 3,000, 1.3 | 3,300, 2.1 | 2,000, 12.5 | 3,200, 3.9 | 3,800, 1.7 |
+
+**Four smaller rules.** A chunk of the set brings along only others of the set. A server's clones start 400 ms ahead. A lazy clone is given the set's chunks every 25 ms as they come, unasked.
+A full holder replaces one clone of a server too, to trace another: with standby memory its room is full before a child asks, and nothing was learnt.
+
+**The set's last chunks come by the lazy link if they are late.** In `one-show-32` on machines, in Go, sites with a holder served after 0.5 s, and the other two after 1.7 and 2.5 s. One had 96% of
+the image by then, and by its forecast lacked about ten chunks of the set, behind a starved holder.
+
+RESULTS
+
+## Not built
+
+- **Serving on a whole node the request that needs the cold rest.** Nobody knows that of a request until its handler has begun, and then it may be run again only if it is `idempotent`. Nor is that the loss:
+  late answers were 0.1 to 1% of what was lost in every run, and the rest were refusals for want of instances. The whole nodes are the ones that are swamped.
+- **Gathering the start's own pages** would save some 400 chunks of 3,500, and give every whole clone faults that it does not have now.
+- **Faults and sets of single pages.** The sparse half of a set uses a page or two of each chunk, so this is what is left to gain: a set of about 12%. It needs a proof for each page.
