@@ -223,6 +223,7 @@ func (f *Fetch) tick(faults *image.Cursor) {
 		for i, ok := faults.Next(); ok; i, ok = faults.Next() {
 			faulted = append(faulted, i)
 		}
+		f.shareFaults(faulted)
 	}
 	f.tell(func(m *source.Machine, now time.Duration) {
 		for id, s := range f.streams {
