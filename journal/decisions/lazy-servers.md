@@ -21,7 +21,7 @@ One clone of each checkout, from a container image, was fed only what it faulted
   made the learner take a block of 32, so it took nearly all. Node.js's clones then started 0.3 s before the image was whole.
 - **A wanted chunk brought up to three unwanted ones,** since chunks are asked for in runs of four.
 - **Clones started 100 ms before their set was due,** and take 300 to 800 ms.
-- **On full cores, the faults on chunks that have come.** On machines clones were ready after 0.9 to 2 s, and the fleet reached its rate only after 4.5 s. Each first touch went through the node.
+- **On full cores, the faults on chunks that have come.** On machines clones were ready after 0.9 to 2 s, and the fleet reached its rate only after 4.5 s. We took the cause to be that each first touch goes through the node.
 
 ## What was changed
 
@@ -52,7 +52,33 @@ A full holder replaces one clone of a server too, to trace another: with standby
 **The set's last chunks come by the lazy link if they are late.** In `one-show-32` on machines, in Go, sites with a holder served after 0.5 s, and the other two after 1.7 and 2.5 s. One had 96% of
 the image by then, and by its forecast lacked about ten chunks of the set, behind a starved holder.
 
-RESULTS
+## Results
+
+`one-show-8` is the scenario cut down to ten cores of a machine whose others were busy: four sites of two nodes, three instances on each, 4,500 requests a second. It leaves less room than the whole one, and
+the planner gives a site's second node the image only once the first has it. Lost, in %, from one run each:
+
+| | Node.js | `full-only` | Java | `full-only` |
+|---|---|---|---|---|
+| Before, seed 101 | 22.5 | 29.5 | 15.9 | 22.4 |
+| Gathered pages, 12 touches, lone chunks and early starts; seed 101 | 19.3 | | 14.1 | |
+| And the set given as it comes, and its last chunks; seed 102 | 17.0 | 29.2 | 21.9 | 29.7 |
+
+The second row ran beside a benchmark of ours. `one-show-32` on 32 machines of four cores, whose hosts withheld 13 to 18%; the holders differ from run to run, and decide much:
+
+| | Node.js | `full-only` | Java |
+|---|---|---|---|
+| As the second row | 24.8 | 54.2 | 40.4 |
+| As the third | 31.7 | | 37.9 |
+
+**A third is missed,** at 0.6 in Node.js and 0.7 in Java on one machine, and 0.5 to 0.6 in Node.js on machines. Node.js's first lazy clones now serve after 0.9 s, where they took 2.5. What stands in the way:
+
+- **Java's set is as large as its collector has made it:** 2,200 chunks in one run and 5,800 in another, which is 37% of the image.
+- **The holders.** On four cores they start six clones at once, while they send and forward. Those were ready after 0.4 to 1.2 s, and the two holders served under 1,000 requests a second meanwhile. So the set is learnt late.
+- **Rare far faults.** At 40 to 100 ms each, one in twenty requests halves what an instance serves. In the 31.7% run the fleet stayed at 77% of its load until the image was whole, at 7.7 s. Clones' faults now join the
+  set of their peers and children, for that reason.
+- **The cores.** Eight starts and a copy leave a node little for requests, and serving slows the copy in turn.
+
+Giving the set unasked has shown no gain in whole runs: the third row is no better than the second on machines.
 
 ## Not built
 
