@@ -46,6 +46,7 @@ type Diff struct {
 	next          *Sealed
 	forward, back *draft
 	runs          [][]delta.Run // by chunk of next
+	alike         bool          // the sample showed that deltas are worth making
 }
 
 // A draft is a patch that is being made.
@@ -101,7 +102,7 @@ func (b *Base) Diff(ctx context.Context, next *Sealed) (*Diff, error) {
 	for i := range heads {
 		heads[i], order[i] = b.head(i), i
 	}
-	d := &Diff{b, next, newDraft(next.heads, next.Order()), newDraft(heads, order), make([][]delta.Run, len(next.heads))}
+	d := &Diff{b, next, newDraft(next.heads, next.Order()), newDraft(heads, order), make([][]delta.Run, len(next.heads)), false}
 	var sample, rest []int
 	changed := d.forward.absentFrom(d.back)
 	for k, i := range changed {
@@ -113,7 +114,7 @@ func (b *Base) Diff(ctx context.Context, next *Sealed) (*Diff, error) {
 	}
 	whole := d.wireBytes(sample)
 	err := d.makeDeltas(ctx, sample)
-	if err == nil && d.wireBytes(sample) < whole*3/4 {
+	if d.alike = err == nil && d.wireBytes(sample) < whole*3/4; d.alike {
 		err = d.makeDeltas(ctx, rest)
 	}
 	if err != nil || d.wireBytes(changed) >= next.manifest.WireBytes*9/10 {
@@ -155,7 +156,9 @@ func (d *Diff) Forward() Contents {
 // Back returns the patch that a rollback needs. It is made of the same runs, so nothing is searched again.
 func (d *Diff) Back(ctx context.Context) (Contents, error) {
 	runs, changed := d.runsByBaseChunk(), d.back.absentFrom(d.forward)
-	changed = slices.DeleteFunc(changed, func(i int) bool { return len(runs[i]) == 0 }) // after new data that is nearly all
+	if !d.alike {
+		changed = slices.DeleteFunc(changed, func(i int) bool { return len(runs[i]) == 0 })
+	}
 	err := inParallel(ctx, len(changed), func(k int) error {
 		i := changed[k]
 		slices.SortFunc(runs[i], func(a, b delta.Run) int { return cmp.Compare(a.At, b.At) })
