@@ -64,6 +64,8 @@ Read these first, in this order.
 - [one-http2](one-http2.md): the gateway's own server for HTTP/2, on the framer of x/net
 - [mixed-versions](mixed-versions.md): what a node of 0.1 can and cannot do beside a newer one. **Superseded** by versions
 - [versions](versions.md): protocols name their versions, and a node that is too old is kept out
+- [affinity](affinity.md): a buyer keeps an instance or a revision, and why a scale-in that only prefers the unbound lost three carts in ten
+- [buyers-who-queue](buyers-who-queue.md): how a sale with a waiting room is scored, and what crossing it with the other features found
 - [waiting-room](waiting-room.md): a queue of any length in a few numbers, which needs no figure for the capacity
 - [fair-admission](fair-admission.md): sharing instances between clients, so that bots cannot take the sale
 - [large-bodies](large-bodies.md): a full connection must not fail every call on it
