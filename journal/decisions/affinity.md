@@ -38,7 +38,7 @@ Old and new ran alternately, on two cores that were 50 to 85% busy, with about 1
 
 On ten cores, at three times the rate, the first version moved 29.3%. The first version is `gateway: a buyer keeps an instance with affinity: cookie, and a revision during a split`,
 and `instances: a surplus instance stays for its buyers, and takes no new ones` changes it. The 1.9% were one instance's, which was replaced so that a new clone could show the working set.
-SPARED
+A pool with bound buyers no longer does that, and seeds 22 and 25 then moved nobody.
 
 ## What it costs
 
@@ -46,7 +46,7 @@ SPARED
 |---|---|---|
 | At the gateway, a hop included (`BenchmarkBond`, three runs) | 26 to 29 ns, no allocation | 470 to 560 ns, three allocations |
 | A buyer's slowest step of five at 10 ms, median and p99 (ten cores, one run, first version) | 18 and 44 ms | 27 and 106 ms |
-| Cost ratio in the spike above, seed 22 | NOAFF | 5.0 |
+| Cost ratio in the spike above, seed 22 | 3.3 | 5.0 |
 
 A bound request waits for one instance while another is free, so with one lane each the tail is longer. `concurrency` shortens it. Go instances are not handed requests ahead.
 

@@ -21,10 +21,11 @@ Real processes on one machine, one run each. The busiest site dies during the ar
 | Run | In order, % | Neighbours, % | Refused once in | Capacity, % |
 |---|---|---|---|---|
 | 16 nodes, 49,416 buyers, ten cores. **Not valid:** its one generator fell 49 ms behind | 99.99 | 99.94 | 0 | 91.7 |
-QROW
+| The same on another seed, with three generators, 50,004 buyers, and the cores 56% busy | 99.99 | 99.96 | 0 | 91.2 |
 | 8 nodes, 7,979 buyers, two cores at 86% | 99.90 | 99.62 | 0 | 88.0 |
 | The same with affinity, and no kill | 99.99 | 99.95 | 0 | 87.6 |
 
+The second run lost 5.4% of its buyers: 1,406 had a request or a poll open at the dead site, and 1,292 a step over 250 ms. All of them bought.
 A buyer asked 13 to 17 times. Most of the unused capacity lay in the 15 s after the room closed. In the last run 26 buyers changed instance.
 Polls outnumber purchases, so a long queue now gets a generator for each 6,000 a second.
 

@@ -61,6 +61,11 @@ func (p *Pool) expectsBuyers(in *Instance, now time.Duration) bool {
 	return now-max(in.newcomers.at, in.returns.at) < p.source.Idle && (!in.surplus || now-in.surplusAt < graceIdles*p.source.Idle)
 }
 
+// HasBuyers reports whether buyers with affinity count on any instance.
+func (p *Pool) HasBuyers() bool {
+	return p.staying.affine && slices.ContainsFunc(p.all, func(in *Instance) bool { return in.Ready && p.expectsBuyers(in, p.host.Now()) })
+}
+
 // A staying is what withBuyers last found, and when.
 type staying struct {
 	affine            bool // the pool has had a buyer with affinity

@@ -205,7 +205,9 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	p.rules.SetSource(newest.String(), source.describe())
 	source = p.source()
 	p.setEarly(source != nil && source.Stall >= pool.Never && !p.rules.Stopping())
-	p.makeRoomToTrace()
+	if !p.rules.HasBuyers() { // a working set is not worth their carts
+		p.makeRoomToTrace()
+	}
 	p.rules.Reconcile()
 }
 
