@@ -118,6 +118,8 @@ func TestAHostThatSlowsIsKnownByTheCalmBefore(t *testing.T) {
 	a.shop.RunTime, a.shop.Ready = 200*ms, 10
 	a.pass(20, 100, score.Refused, 50) // across the hour
 	wantCauses(t, report(t, start, a.at, a), map[rehearsal.Cause]int64{rehearsal.Host: 1000})
+	a.pass(600, 100, score.Refused, 50)
+	wantCauses(t, report(t, a.at-1, a.at, a), map[rehearsal.Cause]int64{rehearsal.Host: 50}) // as for one request
 }
 
 func TestLongLossesAreCountedExactly(t *testing.T) {

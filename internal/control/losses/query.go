@@ -33,6 +33,9 @@ type Gap struct {
 	Abrupt   bool // it did not stop in good order
 }
 
+// lookBack is how many seconds before a query may show how the function ran in a calm. Without that, a slow host looks like a low quota.
+const lookBack = 3600
+
 // maxGaps bounds those of one node. The last covers all that are beyond.
 const maxGaps = 8
 
@@ -40,11 +43,12 @@ const maxGaps = 8
 type Summary struct {
 	Counts
 	Spans       []Span
-	First, Last int64 // the seconds with requests; 0 if there were none
+	// First and Last are the seconds with requests, or 0. First may be up to lookBack before the query.
+	First, Last int64
 	Deadline    time.Duration
 
 	Oldest   int64 // it has no record from before
-	Deployed int64 // its first sign of the function in the time of the query, or 0
+	Deployed int64 // its first sign of the function in or near the time of the query, or 0
 	Gaps     []Gap
 	Left     map[string]int64 // members that it saw go, and when
 	Joined   map[string]int64
@@ -61,19 +65,19 @@ func (r *Recorder) Summarize(ctx context.Context, q Query) (sum Summary) {
 	trouble := r.await(ctx, q.To)
 	var s sample
 	decode, worst := s.decoder(), int64(0)
-	for record, err := range r.disk.Read(q.Stream, between(q.From, q.To)) {
+	for record, err := range r.disk.Read(q.Stream, between(q.From-lookBack, q.To)) {
 		if err = cmp.Or(err, decode(record)); err != nil || ctx.Err() != nil {
 			trouble = cmp.Or(trouble, err, ctx.Err())
 			continue
+		}
+		lost := s.outcomes(q.Rehearsals)
+		if lost.Offered() > 0 && s.at > q.From-lookBack && s.at <= q.To {
+			sum.First, sum.Last = min(cmp.Or(sum.First, s.at), s.at), max(sum.Last, s.at)
 		}
 		if sum.Deployed = cmp.Or(sum.Deployed, s.at); s.at <= q.From || s.at > q.To {
 			continue
 		}
 		sum.add(s.Counts, 1)
-		lost := s.outcomes(q.Rehearsals)
-		if lost.Offered() > 0 {
-			sum.First, sum.Last = min(cmp.Or(sum.First, s.at), s.at), max(sum.Last, s.at)
-		}
 		if lost[score.Good] = 0; lost.Offered() > 0 {
 			sum.Spans = append(sum.Spans, Span{At: s.at, From: s.at, Lost: lost})
 		}
