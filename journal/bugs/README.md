@@ -606,6 +606,7 @@ Models found these at a219218a, each testing one part from outside.
 - [V10](bug-v10-dashboard-use-leaves-no-entry.md): a revoked token's use at the dashboard left no entry
 - [Z6](bug-z6-tutorial-rehearses-a-deleted-function.md): the tutorial's `rehearse` came after its `delete`
 - [DB6](bug-db6-unreadable-reason-and-healthy-node-down.md): a reason that could not be read, and a healthy node shown as down
+- [DB7 to DB14](bug-db7-to-db14-the-dashboard-in-use.md): a tree with no edges, losses with no cause, and keys that did nothing
 
 ### Tests that were eased
 

@@ -147,6 +147,7 @@ Read these first, in this order.
 ## Rehearsing and operating
 
 - [rehearsals](rehearsals.md): a user's own sale, and what ran out first
+- [reports](reports.md): why real buyers were lost, and the id on one's error
 - [set](set.md): changing a quota with no revision
 - [instances-own-metrics](instances-own-metrics.md): applications' metrics, and direct requests
 - [whole-lines](whole-lines.md): logs at a sale's rate

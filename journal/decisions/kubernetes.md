@@ -62,6 +62,7 @@ from that network's settings, `/proc/sys` is read-only there, since the kubelet 
 
 A rolling upgrade and a scale-in lost none of 9,137 orders on two cores, and 24 waited over 250 ms. With a second cluster and builds on the same two
 cores, none of 10,174 was lost, but 1,627 waited that long, up to 15 s. The tests' server has a `deadline` of a minute, and they count only
-answers. With three clusters and a build on two crowded cores, one run failed because `forktree scale` gave up on a node after 4 s. The tests now wait for a total.
+answers. With three clusters and a build on two crowded cores, one run failed because `forktree scale` gave up on a node after 4 s. The tests repeat the command after that error
+alone, and any other fails them. A later run of all three on two cores met none.
 
 Crowded cores also showed a bug. A growing server first asks to be replaced, and kept that reason in its event when the node then killed it. Memory now outweighs any earlier reason.
