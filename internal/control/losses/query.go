@@ -42,7 +42,7 @@ const maxGaps = 8
 // A Summary is a node's answer to a Query.
 type Summary struct {
 	Counts
-	Spans       []Span
+	Spans []Span
 	// First and Last are the seconds with requests, or 0. First may be up to lookBack before the query.
 	First, Last int64
 	Deadline    time.Duration
