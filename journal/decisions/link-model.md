@@ -73,3 +73,11 @@ get 148 µs.
   acknowledgements.
 - A receiver's link is charged when bytes are sent, not when they arrive.
 - Flows share equally whatever their round trips.
+
+## Crowded flows
+
+Flows that crowd a slow link take turns of a packet or two, and each turn was a wake-up, a write and a read. So the model's cost grew with the busy connections, and not with their bytes.
+Now one timer takes the turns of a process's bulk flows, and their bytes reach the socket in lumps of 64 KiB, at most 8 ms late. A write's last bytes are on time. **This is a gain of the test bed, and none of the product.**
+
+Sixteen flows at 1,000 Mbit/s in one process took 2.9 CPU s/GB for 3.5. In 24 nodes on ten cores, at 470 Mbit/s, a copy of 150 MB took 1.44 CPU seconds for 1.91. Each is one run.
+**Wrong guess:** a tick of 750 µs, with each flow catching up in turn. The first flow then filled the link, and the slowest got a seventh of its rate.
