@@ -14,6 +14,7 @@ Read these first, in this order.
 - [runtime](runtime.md): WebAssembly on wasmtime, one process for each instance
 - [tree](tree.md): the shape of the fork tree, so that no link carries an image twice or waits for a whole one
 - [pulling](pulling.md): chunks are asked of several parents, so that no copy waits for a slow edge
+- [spares](spares.md): a copy that is slower than its node turns to further sources, and holders begin apart
 - [scaling-signal](scaling-signal.md): what to scale on, when seconds are too slow and milliseconds are noise
 - [open-requests](open-requests.md): sizing by the requests that have not ended yet
 - [slow-starts](slow-starts.md): planning for replicas, whose starts take seconds
