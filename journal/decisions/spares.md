@@ -8,11 +8,11 @@
 
 Each copy now gives an account of itself, in its `fetch-done` event and at the end of `time.md`: who fed it, and whether the missing chunks lay at peers, at sources, or at no parent.
 
-- **Mostly a slow source, far up.** The trees were fixed, and each of two holders sent a whole image. On 32 machines in twelve sites, one holder was starved. The 16 copies below it were all whole between 9.44 and 9.65 s,
+- **Mostly a slow source, far up.** The trees were fixed, and each of two holders sent a whole image. On 32 machines in twelve sites, one holder was slow. The 16 copies on its side were all whole between 9.44 and 9.65 s,
   and most of the others by 4.3. A node looked for another source only below 32 MB/s.
 - **Then a slow member's share.** Simulated, seven healthy nodes ended together at 6.6 s, waiting for chunks that only a slow peer had. A peer counted as lagging only beside one of 8 to 16 connections to sources.
 - **A slow node that thought its parents were slow.** At 250 Mbit/s it searched, found a source, and took chunks that its neighbour then waited for.
-- **Speed tests in pairs read a third of the truth,** as they had one connection. They predicted 5.4 to 7.3 s for copies that took 3.2 to 5.1, and also narrowed the sockets' windows.
+- **Speed tests in pairs read far too little,** as they had one connection. They predicted 5.4 to 7.3 s for copies that took 3.2 to 5.1, and also narrowed the sockets' windows.
 
 ## The design
 
@@ -47,11 +47,11 @@ A lone peer gets three connections, and a speed test always four. Paced copies, 
 | Spares alone | 37.6 | 1.163 |
 | Both | 37.6 | 1.163 |
 | Both, with six spares after 0.1 s | 38.4 | 1.173 |
-| Both, and holders begin apart | 35.6 | 1.081 |
+| Both as built, and holders begin apart | 35.6 | 1.081 |
 | The same, and a short node steals without waiting for its turn (not taken: it risks duplicates) | 35.2 | 1.074 |
 
 So spares and the holders' sum are the gain, and passing shortens only the tail. With 200 such machines and a tenth of the requests, each ten times as long, two seeds were ready after 4.08 s, or 1.34 times the bare copy.
-90% were whole after 5.1 s, where their own links need 4.5. Naming a holder as a spare while its own site fetched lost 41.6% there, for 40.0.
+90% were whole after 5.1 s, where their own links need 4.5. Naming a holder as a spare while its own site fetched lost 41.6% there, for 40.0; two smaller changes lay between those runs.
 
 ## On machines
 
@@ -80,7 +80,7 @@ so we cannot say how much of the difference is which. Simulated with quick four-
 
 ## Wrong guesses
 
-- **"A slow node should only take."** It cannot tell its own slow link from a peer's slow sending, and each test that we tried also stopped healthy nodes.
+- **"A slow node should only take."** Two rules for that each lost nearly two points more. Our guess is that a node cannot tell its own slow link from a peer's slow sending.
 - **"A short copy should ask twice early."** In one run of real processes on busy cores a quarter of the image then came twice, and in another 8% came twice from the same holder. Now it is only the last 3%, and never the same node.
 - **"Having nothing on offer is a sign of its own."** Counting that as short changed nothing.
 - **"A scenario can be scaled to ten cores by its bytes."** A quarter of `small-sites-burst-24`'s bytes keeps all its connections, and is bound by the cores. It lost 45.6% with spares for 35.0% without, and 37.0% for 33.5%
