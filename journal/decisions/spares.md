@@ -72,16 +72,32 @@ In the last run the four last machines had 42 to 66% of their time withheld, and
 Before, on four-core machines, one pair gave 3.8 and 3.6%. There the holders set the pace, whichever nodes were chosen, and `random` happened on quick ones. Both the code and the machines changed,
 so we cannot say how much of the difference is which. Simulated with quick four-core machines, the two policies still lose the same, 1.1%.
 
+## On one machine: both targets are missed
+
+A quiet machine of 32 cores, in turn with c03f4e22, seeds 81050 to 81052. It ran this design just before its last three small changes, and with the cheaper link model, which may be some of the gain.
+
+| | c03f4e22 | Now | The target |
+|---|---|---|---|
+| `hard/small-sites-burst-24`, lost, % | 32.2, 30.1, 33.2 | 28.5, 29.9, 29.2 | 25 |
+| Its request ready, s | 4.2, 4.1, 4.6 | 3.6, 3.8, 3.6 | |
+| `burst-16`, lost, % | 10.1, 6.8, 7.1 | 5.9, 7.5, 6.5 | a third less |
+| CPU seconds for a copy there | 3.0, 2.5, 2.5 | 2.4, 2.5, 2.5 | |
+
+**What stands in the way is most likely a copy's CPU.** With cores of their own the simulator loses 23% and 2.3%, and `burst-16` loses 6% there too once the cores are shared. 22 copies at 2.5 s need 22 of the 32 cores for as long as the wire does.
+A profile of 24 nodes during the copy has no single cause: system calls 26%, AES-GCM 16%, the scheduler 8%, BLAKE3 5%, choosing chunks 5%, and filling the image 3%. The link model's sending, 13%, overlaps the first.
+Only the choosing and the model were made cheaper. One more copy in each wave gained nothing, simulated (5.9% either way) or scaled to ten cores (21 and 23%, for 18 and 28).
+
 ## What it costs
 
 - **Up to 1.8 images enter a small site,** for 1.1, and a site with a holder may take in up to one. With sites' links at a fifth of the nodes', simulated, it stayed 1.04. The loss was 3.1% for 3.6, and the request was ready after 1.55 s for 1.06.
-- `varied/many-sites-160`, whose copies take under a second, loses the same, and 90% are whole after 1.10 s for 0.98.
 - More connections take more CPU where nodes share a machine.
 
 ## Wrong guesses
 
 - **"A slow node should only take."** Two rules for that each lost nearly two points more. Our guess is that a node cannot tell its own slow link from a peer's slow sending.
 - **"A short copy should ask twice early."** In one run of real processes on busy cores a quarter of the image then came twice, and in another 8% came twice from the same holder. Now it is only the last 3%, and never the same node.
+- **"A spare can do no harm."** A copy that takes under a second is short while its path fills, and then waited for the spare's path too. Simulated, 90% of `varied/many-sites-160` were whole after 1.10 s for 0.98,
+  and `burst-800` lost 7.1% for 6.7. Such a copy now dials none in its first 0.8 s, which gave 0.97 s.
 - **"Having nothing on offer is a sign of its own."** Counting that as short changed nothing.
 - **"A scenario can be scaled to ten cores by its bytes."** A quarter of `small-sites-burst-24`'s bytes keeps all its connections, and is bound by the cores. It lost 45.6% with spares for 35.0% without, and 37.0% for 33.5%
   with a [cheaper link model](link-model.md#crowded-flows).

@@ -21,7 +21,9 @@ const (
 	maxSpares  = 3
 	spareEvery = 200 * time.Millisecond
 	worthADial = 500 * time.Millisecond // of the fetch must be left
-	leastShare = 0.05                   // of the intake, below which a spare makes way for another
+	// A long path takes up to rampLasts to fill. A quick copy would end meanwhile, and then wait for a spare's path to fill too.
+	rampLasts  = 800 * time.Millisecond
+	leastShare = 0.05 // of the intake, below which a spare makes way for another
 
 	// leastPeerConns are shared out among the peers, since one connection carries less than a link.
 	leastPeerConns = 3
@@ -61,7 +63,9 @@ func (m *Machine) keepPace(tick time.Duration) {
 			m.leave(c)
 		}
 	}
-	if p.short && m.awake >= p.spareAt && float64(m.missing*m.config.ChunkBytes) > p.rate*worthADial.Seconds() {
+	left := float64(m.missing * m.config.ChunkBytes)
+	mayEndSoon := m.awake < rampLasts && left < intake*rampLasts.Seconds()
+	if p.short && m.awake >= p.spareAt && left > p.rate*worthADial.Seconds() && !mayEndSoon {
 		p.spareAt = m.awake + spareEvery
 		m.trySpare()
 	}

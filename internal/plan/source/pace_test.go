@@ -67,3 +67,15 @@ func TestHoldersThatBeginApartAddUp(t *testing.T) {
 		t.Errorf("about half should have come from each: %s", account)
 	}
 }
+
+func TestQuickCopyDialsNoSpareWhileItsPathFills(t *testing.T) {
+	w := newWorld(1500)
+	h := w.node("h")
+	h.rtt, h.ramp = 40*time.Millisecond, true
+	w.node("far")
+	w.startGroup([]string{"a"}, [][]string{{"h"}}, Config{Feed: Feed{Intake: intakeOf(5000), Spares: []string{"far"}}})
+	w.mustBeDoneIn(t, "a", time.Second)
+	if dials := w.node("a").probes; dials > 0 {
+		t.Errorf("it dialled %d more", dials)
+	}
+}
