@@ -27,4 +27,4 @@ We had guessed at the compression and the deltas, which took under a second toge
 ## What stands in the way of 3 s
 
 Every node still needs a new image's worth of memory, and learns of that only at the commit. It could touch it during the warm-up if deploys were announced, and the publisher could load an evicted base then.
-Neither is built: both hold memory for as long as a warm-up lasts, beside the warm-up's own.
+Neither is built: both hold memory for as long as a warm-up lasts, beside the warm-up's own. [Both were built later](notice-of-a-release.md).

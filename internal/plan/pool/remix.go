@@ -7,8 +7,8 @@ const (
 	notice = 300 * time.Millisecond
 	// coldNotice is also long enough for a spare right to come from another site, so that a slow start can run beside its predecessor.
 	coldNotice = 3 * time.Second
-	// With fewClones or more, a node can do without one for the time of a start, and does not wait for that right.
-	fewClones = 4
+	// A node with manyClones can do without one for a briefStart, and does not wait for that right.
+	manyClones, briefStart = 4, time.Second
 	// stayPatience, and the time of two starts, is how long a node's last instance waits for other nodes to replace theirs.
 	stayPatience = 12 * time.Second
 
@@ -57,7 +57,8 @@ func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
 	}
 	m.atOnce = m.pace(now - r.outgoingSince)
 	wait := notice
-	if m.Cold || m.CostlyForks && m.Outdated+m.Main.Open < fewClones || m.StartTime >= SlowStart {
+	canSpareOne := m.Outdated+m.Main.Open >= manyClones && m.StartTime < briefStart
+	if m.Cold || (m.CostlyForks || m.StartTime >= SlowStart) && !canSpareOne {
 		wait = coldNotice
 	}
 	wait = max(wait, streamsWait(m.StreamGrace)) // they get it while their instance still serves, since its successor cannot start meanwhile
