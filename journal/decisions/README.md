@@ -117,6 +117,8 @@ Read these first, in this order.
 - [patches](patches.md): a chunk travels once, and a moved heap travels as deltas
 - [fresh-memory](fresh-memory.md): a reprice on virtual machines waits for new pages
 - [standby-relays](standby-relays.md): a standby copy passes its chunks on while it arrives
+- [notice-of-a-release](notice-of-a-release.md): memory is made during the warm-up, and both copies are stored at once
+- [standby-at-full-speed](standby-at-full-speed.md): an idle fleet fills unpaced, a ramp loads nothing to gather a chain, and renewals keep off a peak
 - [ready-through-a-release](ready-through-a-release.md): standby images stay usable until their successors are whole
 - [disk-cache](disk-cache.md): images on the nodes' disks
 - [hot-chunks](hot-chunks.md): only a server's hot chunks in memory, which did not win
