@@ -44,8 +44,9 @@ for 600 MB. A refresh hook can be quicker, and then gains in proportion.
 | | Both copies at once | 2.33 | 4.5; 5.0 | 11.1; over 14 | 82 |
 | Go, 8114 | Before | 0 | 2.8; 4.4 | 4.2; 8.2 | 70 |
 | | a33d08ca | 0 | 5.0; 9.6 | 5.8; over 14 | 94 |
+| Node.js, 8115 | a33d08ca | 1.73 | 7.4; 14.0 | 6.3; over 14 | 88 |
 
-Tests took two of the ten cores during parts of seeds 8111 and 8112. The last pair ran beside the whole suite, and other programs took 107 CPU-s from the later row and 71 from the earlier.
+Tests took two of the ten cores during parts of seeds 8111 and 8112. The last three rows ran beside the whole suite: in seed 8114 other programs took 71 CPU-s before, and 107 after.
 Java's loss was all in the ramp, where four of six nodes had no image. Here memory is seldom new, so **the notice gains little by itself**; it is for machines.
 
 ## On machines
@@ -55,17 +56,21 @@ One run each, on other machines for most rows.
 | | Lost, % | 1% of the data | All of it, at the peak |
 |---|---|---|---|
 | `shop-32`, [before](../measurements/shop-32-on-machines-0.4.md), three runs | | 5.3 to 10.3; 10.0 to 20.7 | |
-| `shop-32`, with the notice and both copies at once, four runs | | 3.1, 4.2, 4.8, 5.0; **4.6, 6.7, 7.1, 6.1** | |
+| Before, on other machines, seed 81022; the second run without gathering | 0.94, 2.23 | 4.2, 4.8; 6.7, 7.1 | |
+| With the notice and both copies at once, on that seed | 1.27 | 3.1; **4.6** | |
+| Seed 81042, on hosts that withheld a quarter of the time | 4.87 | 5.0; 6.1 | |
 | `reprice-16` doubled, four cores, Go | 0 | 4.4; 5.0 | 4.3; 12.2 |
 | The same in Node.js | 11.5 | 7.8; 15.3 | 14.8; over 18 |
 | The same on eight cores, a33d08ca | 5.0 | 6.6; 15.4 | 9.5; over 18 |
+
+**The shop's prices are in force before its ramp, but its loss has not fallen** in these runs. So the reprice was not its only cause.
 
 In Go, half of the nodes had the new image 0.3 s after the publish, and the last after 1.3. **Node.js misses the target there.** Nearly all of its loss on eight cores was answers from old data.
 Its 15.4 s were 2.5 at the publisher and 4 at a second node on a slow machine. Then half of the nodes had the image in 0.8 s, but five slow ones took 3 to 5. Those waited 3 s for a spare right,
 and replaced eight clones in 2.5.
 
 **Two mistakes.** The first rule against that wait (6ffe3f2b) missed every start over 100 ms, and so all servers; it was mended after these runs, in ac339fc0, and **has not been timed since.** And the patch back at first
-skipped unshared chunks always. Mostly empty pages then travelled plain, and a test of a rollback's bytes failed once in four.
+skipped unshared chunks always. A test of a rollback's bytes then failed once in four, and passed four times after the change back. We infer that mostly empty pages had travelled plain.
 
 ## Not built
 
