@@ -45,16 +45,17 @@ to buy were among the first 200 to come. 180 is a pass.
 | Real: buyers who came as the lead died were never counted | A report says how many were drawn since its last order | Counted |
 | Small: 185, 150, 182, 172, 182. Doubling went on for 2 s after the door was full, and shuffled those buyers | It doubles no further than the function was last full | 184, 191 |
 | Small: up to 13 newcomers slipped in before the first refused buyer came back | At the quota it closes at once, if passes are coming back. With it, the guess at recent numbers was halved | 193, 189, 195, 194 |
+| Real, 16 nodes: 91.6% used, where the model had 99%. Its one queue hides how shallow each node's is | 0.7 seconds' worth wait at the door, and not 0.3 | 94.8% with the same seed, and 93.1%. Order fell from 99.998 to 99.96%. Small: 193, 188, 195, 192 |
 
-The runs of 150 and 172 shared their two cores with other work, and so did the last four.
+The runs of 150 and 172 shared their two cores with other work, and so did the last eight.
 
 ## Results
 
 | Test bed | In order, of those over 1 s apart | Refused once in | Capacity used |
 |---|---|---|---|
-| Model, 17 sales with faults, four seeds: the worst | 99.89% | 0 | 95.4% |
-| Model, ten million buyers on 800 nodes, the busiest of 40 sites killed; one run | 99.996% | 0 | 99.4% |
-| One machine, `queue-16` with a quarter of its buyers; one run, in which a generator was 49 ms behind | 99.99% | 0 | 91.7% |
+| Model, 17 sales with faults, three seeds: the worst | 99.72% | 0 | 96.2% |
+| Model, ten million buyers on 800 nodes, the busiest of 40 sites killed; one run | 99.995% | 0 | 99.6% |
+| One machine, `queue-16` with 30,000 buyers and a heap of 40 MB, its busiest site killed; two seeds | 99.96, 99.98% | 0, 0 | 94.8, 93.1% |
 
 `onsale-16` cannot run on ten cores, where it lost 49% with no room. A third of it, on six nodes, lost nothing with or without the room in three seeds each.
 

@@ -13,7 +13,9 @@ import (
 const (
 	callMemory, fastMemory, slowMemory = 200 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second
 	// atDoor is how many should have been called and not be in, in seconds' worth of admissions. They keep every instance busy.
-	atDoor = 0.3
+	atDoor = 0.7
+	// eagerness is about how much faster than its cruise the calling is while the door is empty.
+	eagerness = 1.3
 	// echo is how long it takes to hear from a buyer who has been called or has just drawn a number.
 	echo = 2 * time.Second
 	// The calling may become headroom times as fast while a buyer sleeps, and always as fast as leastPace.
@@ -160,7 +162,7 @@ func (h *helm) likelyMost(now time.Duration) float64 {
 	if h.full == 0 || h.served == 0 {
 		return math.Inf(1)
 	}
-	return float64(h.recent) * max(1, h.full/float64(h.served)/(1+atDoor)) * math.Exp2(max(0, float64(now-h.emptyAt-2*echo)/float64(echo)))
+	return float64(h.recent) * max(1, h.full/float64(h.served)/eagerness) * math.Exp2(max(0, float64(now-h.emptyAt-2*echo)/float64(echo)))
 }
 
 // promisePace sets the pace by which buyers are told to sleep, and returns the lowest by which any may still be sleeping.
