@@ -53,6 +53,12 @@ A lone peer gets three connections, and a speed test always four. Paced copies, 
 So spares and the holders' sum are the gain, and passing shortens only the tail. With 200 such machines and a tenth of the requests, each ten times as long, two seeds were ready after 4.08 s, or 1.34 times the bare copy.
 90% were whole after 5.1 s, where their own links need 4.5. Naming a holder as a spare while its own site fetched lost 41.6% there, for 40.0; two smaller changes lay between those runs.
 
+| Lost, %, on new seeds (11 to 15, or 14) | Before | As built | `random` | `full-only` | `lazy-only` |
+|---|---|---|---|---|---|
+| Those 72 machines | 43.1; ratio 1.271 | 36.9; ratio 1.083 | | | |
+| `hard/small-sites-burst-24` | 23.3 | 22.5 | 23.4 | 24.8 | 21.9 |
+| `uneven-32`, at a median of 2,400 Mbit/s | 0.84 | 0.28 | 1.98 | 0.59 | 0.61 |
+
 ## On machines
 
 32 rented machines of four cores in four regions, whose bare copy took 2.14 s. Each row is one run. "Spares" is 06454c59, and "apart" adds the holders' beginnings.
@@ -74,7 +80,7 @@ so we cannot say how much of the difference is which. Simulated with quick four-
 
 ## On one machine: both targets are missed
 
-A quiet machine of 32 cores, in turn with c03f4e22, seeds 81050 to 81052. It ran this design just before its last three small changes, and with the cheaper link model, which may be some of the gain.
+A quiet machine of 32 cores, in turn with c03f4e22, seeds 81050 to 81052. It ran this design just before its last two small changes, and with the cheaper link model, which may be some of the gain.
 
 | | c03f4e22 | Now | The target |
 |---|---|---|---|
@@ -97,7 +103,7 @@ Only the choosing and the model were made cheaper. One more copy in each wave ga
 - **"A slow node should only take."** Two rules for that each lost nearly two points more. Our guess is that a node cannot tell its own slow link from a peer's slow sending.
 - **"A short copy should ask twice early."** In one run of real processes on busy cores a quarter of the image then came twice, and in another 8% came twice from the same holder. Now it is only the last 3%, and never the same node.
 - **"A spare can do no harm."** A copy that takes under a second is short while its path fills, and then waited for the spare's path too. Simulated, 90% of `varied/many-sites-160` were whole after 1.10 s for 0.98,
-  and `burst-800` lost 7.1% for 6.7. Such a copy now dials none in its first 0.8 s, which gave 0.97 s.
+  and `burst-800` lost 7.1% for 6.7. Such a copy now dials none in its first 0.8 s, which gave 0.97 s and 6.6%.
 - **"Having nothing on offer is a sign of its own."** Counting that as short changed nothing.
 - **"A scenario can be scaled to ten cores by its bytes."** A quarter of `small-sites-burst-24`'s bytes keeps all its connections, and is bound by the cores. It lost 45.6% with spares for 35.0% without, and 37.0% for 33.5%
   with a [cheaper link model](link-model.md#crowded-flows).
