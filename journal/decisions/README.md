@@ -92,6 +92,8 @@ Read these first, in this order.
 - [several-followers](several-followers.md): handing it several, and why the scheduler is left alone
 - [request-path](request-path.md): most of a request's cost was waking threads
 - [one-processor](one-processor.md): a request, a hop and a refusal beside nginx, and large bodies beside HAProxy
+- [cheap-refusals](cheap-refusals.md): an only holder refuses on evidence, and a flood is refused at the door
+- [cheap-browsers](cheap-browsers.md): the lab's browsers in its own loop, and where a node's time for one goes
 - [waves](waves.md): nodes that share cores take turns to copy, which is what 0.1 did better
 - [rollout](rollout.md): a release under load
 - [refusals](refusals.md): requests refused with time to spare

@@ -49,4 +49,4 @@ Before the ramp about half of the requests take a hop, since there are fewer ins
 
 A function's only holder queues every request until its time is up, and refuses none at once. That is by accident: it takes itself for a peer that is yet to connect. 78b81b95 had it refuse,
 and was taken back. Beside a flood of stalled clients its estimates are too gloomy, and `TestStalledClientsCostANodeLittleMemoryAndNoBuyer` then lost up to 3% of its buyers, in five runs of five.
-Without that commit it passed three times, and failed once on cores that other tests shared. Refusing only under lasting load has not been tried.
+Without that commit it passed three times, and failed once on cores that other tests shared. It now [refuses on evidence](cheap-refusals.md).

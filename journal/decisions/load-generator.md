@@ -51,7 +51,7 @@ Connections that are opened beforehand hide most of what a buyer costs a node, s
   connections a second at the top of the ramp, by arithmetic, and 4,000 on average after it.
 - **The address.** Binding each to one of 127/8 works only on the node's own machine. The PROXY protocol works everywhere, and is what
   the shipped HAProxy sends.
-- **The cost.** With Go's TLS and HTTP/2, a browser of three requests costs the generator about 1.5 ms, in one run at 1,000 requests a
+- **The cost** ([since halved](cheap-browsers.md)). With Go's TLS and HTTP/2, a browser of three requests costs the generator about 1.5 ms, in one run at 1,000 requests a
   second. The handshake is 43% of that, and system calls, some of them its own, 21%. We did not write a client around the frames, since it could save little
   of either. X25519 alone would be cheaper, but would also spare the node the ML-KEM that real browsers ask of it.
 - **Descriptors.** Up to `rps` times `think_s` browsers are connected at once, which is 24,000 there. `bench` starts as many generators

@@ -65,4 +65,4 @@ difference is that a server's short answer with a trailer stated its length.
 |---|---|
 | A Go function's call of over 1 MiB to a server with no `max_body_kb` panicked, since a call in memory had no `SetReadDeadline`. | Fixed. It no longer embeds a nil connection, so the compiler finds a missing method. |
 | That panic's exchange went back to the pool with its upload, and another buyer's request got 502. | Fixed. Such an exchange is not used again. |
-| Once, an h2c server's answer was cut, and its healthy instance was replaced for a timeout. | Open, and not reproduced. If a head comes just at the `timeout`, `judgedBody` may give the probe a deadline that has passed. |
+| Once, an h2c server's answer was cut, and its healthy instance was replaced for a timeout. | Fixed, and reproduced in `TestGRPCServer`. If a head came just at the `timeout`, `judgedBody` gave the probe a deadline that had passed. That one answer is still cut. |
