@@ -6,7 +6,6 @@ import (
 	"context"
 	"math"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -249,10 +248,8 @@ func (c *conn) serve(ctx context.Context, call frame, body Body) {
 	delete(c.serving, call.id)
 	flushFirst := c.tellHeld(call)
 	_, flush := c.queue(reply)
-	others := len(c.serving)
 	c.mu.Unlock()
 	if flushFirst || flush {
-		letJoin(others)
 		c.flushAll()
 	}
 }
@@ -336,12 +333,10 @@ func (c *conn) call(ctx context.Context, timeout time.Duration, body Body, parts
 		call.upload = c.newSender(callBodyID(call.id), client, body)
 		call.upload.awaiting = func(begins bool) { c.pauseLimit(call, begins) }
 	}
-	others := len(c.calls) - 1
 	c.mu.Unlock()
 	c.mesh.wakeWatchdog()
 	defer context.AfterFunc(ctx, func() { c.cancel(call) })()
 	if writes {
-		letJoin(others)
 		flush = c.flush()
 		call.writing.Store(false)
 	}
@@ -456,14 +451,6 @@ func (c *conn) sendLater(k kind, id uint64, payload []byte) {
 		go c.flushAll()
 	} else if !queued && k != kindNote {
 		c.close() // the peer asks and asks, and reads no answer
-	}
-}
-
-// letJoin comes before a write. If the link carries other calls, goroutines that are ready may add to it. With
-// more processors than one that would wake a thread, and the write might wait behind the copying of an image.
-func letJoin(otherCalls int) {
-	if otherCalls > 0 && runtime.GOMAXPROCS(0) == 1 {
-		runtime.Gosched()
 	}
 }
 
