@@ -45,16 +45,17 @@ The benchmark, whose two cores wrk shares, old (dec84c24) and new in turn:
 | New | 6.9, 12.2, 12.6 | 17.2, 14.8, 17.7 | 15.5, 18.7, 18.9 | 279 to 309 |
 
 For new buyers that is 2.5, 1.2 and 1.4 times nginx in the same run, and 1.55 times the median of its six. **So the target is touched, and not safely met.**
+On ten cores, in one run, a node refused 184,000 a second at 21.6 µs, and one thread of nginx 79,000 at 12.1.
 With the door, the kernel has 46% of a node's time, the request's header 11%, waiting for the socket and Go's scheduler 14%, and admission 6%.
 
 ## In a fleet
 
-Four holders in two sites, on the same two cores, one run each. The cost is all nodes', and includes the requests that they serve.
+Four holders in two sites, one run each. The cost is all nodes', and includes the requests that they serve.
 
-| | Old | New | Hops for a request, new |
-|---|---|---|---|
-| A flood at one node | 40 | 33 | 0.030, which is about what the others served |
-| At all four | 44 | 32 | 0.013 |
+| Old, and new | Two cores | Ten cores | Answers a second on ten, of 1,333 | Hops for a request on ten |
+|---|---|---|---|---|
+| A flood at one node | 40, 33 | 39, 31 | 1,221, 1,200 | 0.008, 0.010, which is about what the others served |
+| At all four | 44, 32 | 41, 25 | 954, 1,159 | 0.004, 0.003 |
 
 A refusal seldom takes a hop first, and did not before: a peer's window closes at its first refusal.
 

@@ -103,17 +103,19 @@ In the first run nearly all that was lost was answered late, at the busiest node
 
 ## A hop and a large answer, again
 
-**Joined writes** (e0ba2857). On one processor, a call or a reply whose link carries others yields once before it writes. With more processors that would wake a thread.
+**Joined writes** were built (e0ba2857) and removed ("mesh: write at once again"). On one processor, a call or a reply whose link carried others yielded once before it wrote. With more processors that would wake a thread.
 It helps only where many requests go to one peer at once, as here and seldom in a large fleet.
-The Go checkout from wrk on eight connections, in turns of a second on two cores:
+From wrk on eight connections, in turns of a second on two cores:
 
 | Medians | Node | With a hop | With a hop and joined writes |
 |---|---|---|---|
-| `GOMAXPROCS=1`, six turns | 45, 53 | 107 | 95 |
-| As shipped, eight turns | 52, 52 | 143 | 137 |
+| Go with `GOMAXPROCS=1`, six turns | 45, 53 | 107 | 95 |
+| Go as shipped, eight turns | 52, 52 | 143 | 137 |
+| Node.js as shipped, ten turns | 88, 82 | 167 | 168 |
 
 On two cores that the client and the instance share, the nodes count as [crowded](crowded-nodes.md) and take both. Waking and parking threads is then a quarter of their time.
-There the benchmark's hop to Node.js added 92, 115 and 148, and 157, 160 and 96 before. **So a hop meets 70 only on one processor.**
+There the benchmark's hop to Node.js added 92, 115 and 148 with joined writes, and 157, 160 and 96 without. On ten cores of a busy machine it added 86, 95 and 170, and 98, 95 and 82.
+**So a hop still misses 70.** Only when held to one processor did it add about 60.
 
 **A connection for each request** (b4847d1a) woke the monitor thread by its `connect`, its `close`, and any read into over 64 KiB. The first and last are now raw, and
 the socket is shut at once and closed in a batch. An answer of 200 KB took 364, 385 and 266, against 460, 510 and 350. That is 2.4 to 2.7 times HAProxy's, from 2.8 to 3.2 in the same runs.
