@@ -5,6 +5,7 @@ build: test -d node_modules || npm ci --prefer-offline
 command: [node, server.js]
 port: 8080
 ready: /healthz
+refresh: /refresh
 concurrency: 8
 
 quota: 96
