@@ -65,12 +65,15 @@ the planner gives a site's second node the image only once the first has it. Los
 
 The second row ran beside a benchmark of ours. `one-show-32` on 32 machines of four cores, whose hosts withheld 13 to 18%; the holders differ from run to run, and decide much:
 
-| | Node.js | `full-only` | Java |
-|---|---|---|---|
-| As the second row | 24.8 | 54.2 | 40.4 |
-| As the third | 31.7 | | 37.9 |
+| | Node.js | `full-only` | Java | `full-only` | Go | `full-only` |
+|---|---|---|---|---|---|---|
+| Before | | | | | 9.6 | 15.4 |
+| As the second row | 24.8 | 54.2 | 40.4 | | | |
+| As the third | 31.7 | | 37.9 | 41.0 | 10.7 | 27.3 |
 
-**A third is missed,** at 0.6 in Node.js and 0.7 in Java on one machine, and 0.5 to 0.6 in Node.js on machines. Node.js's first lazy clones now serve after 0.9 s, where they took 2.5. What stands in the way:
+In Go the sites without a holder now served after 1.0 and 1.4 s.
+
+**A third is missed,** at 0.6 in Node.js and 0.7 in Java on one machine, and on machines at 0.5 to 0.6, 0.9, and 0.4 in Go. Node.js's first lazy clones now serve after 0.9 s, where they took 2.5. What stands in the way:
 
 - **Java's set is as large as its collector has made it:** 2,200 chunks in one run and 5,800 in another, which is 37% of the image.
 - **The holders.** On four cores they start six clones at once, while they send and forward. Those were ready after 0.4 to 1.2 s, and the two holders served under 1,000 requests a second meanwhile. So the set is learnt late.
@@ -78,7 +81,7 @@ The second row ran beside a benchmark of ours. `one-show-32` on 32 machines of f
   set of their peers and children, for that reason.
 - **The cores.** Eight starts and a copy leave a node little for requests, and serving slows the copy in turn.
 
-Giving the set unasked has shown no gain in whole runs: the third row is no better than the second on machines.
+Giving the set unasked has shown no gain in whole runs on machines. By itself, a lazy clone of Node.js whose set was all there took 180, 246 and 238 ms for its start and 300 requests, against 350, 390 and 364.
 
 ## Not built
 
