@@ -35,8 +35,8 @@ type door struct {
 	share, tokens float64
 	tokensAt      time.Duration
 
-	passes                                        expiries
-	requests, knocks, admissions, moves, renewals fair.Limiter
+	passes                                                expiries
+	requests, knocks, admissions, moves, renewals, leaves fair.Limiter
 }
 
 // An Action is what to do with a request.
@@ -198,8 +198,12 @@ func (r *Room) TurnAway(now time.Duration, b *Badge) Verdict {
 	return r.wait(now, b, false)
 }
 
-// Leave ends a pass.
-func (r *Room) Leave(now time.Duration, b *Badge) { r.countPass(now, b, -1) }
+// Leave ends a pass. A client may show it again, which must not make room for another buyer each time.
+func (r *Room) Leave(now time.Duration, b *Badge) {
+	if within(&r.door.leaves, now, b.Buyer, r.Life(b), 1) {
+		r.countPass(now, b, -1)
+	}
+}
 
 func (r *Room) wait(now time.Duration, b *Badge, renew bool) (v Verdict) {
 	if v.Drew = b.Kind == None; v.Drew {

@@ -187,6 +187,20 @@ func TestOnePlaceNeitherFillsTheRoomNorUsesUpItsRate(t *testing.T) {
 	}
 }
 
+func TestPassThatEndsManyTimesMakesRoomForOne(t *testing.T) {
+	c := newCrew(1, Rules{})
+	c.admit(t, 1)
+	c.admit(t, 2)
+	pass := c.admit(t, 3)
+	for range 10 {
+		c.rooms[0].Leave(c.now, &pass)
+		c.pass(time.Second)
+	}
+	if got := c.rooms[0].Outlook(c.now); got.Active != 2 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestNumbersThatAreDrawnBetweenTwoLeadsAreCounted(t *testing.T) {
 	c := newCrew(3, Rules{Opens: epoch + time.Hour})
 	draw := func() {

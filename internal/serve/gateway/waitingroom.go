@@ -244,8 +244,9 @@ func (f *Function) meet(x *Exchange, uri string, from sender, client fair.Client
 }
 
 // isPreflight reports whether a browser asks leave for a request from another origin. It sends no cookie then, even for a buyer who is in.
+// One with a body is no browser's, and a server that ignores the method would take it for an order.
 func (x *Exchange) isPreflight() bool {
-	return x.request.Header.IsOptions() && len(x.request.Header.Peek("Access-Control-Request-Method")) > 0
+	return x.request.Header.IsOptions() && x.length == 0 && len(x.request.Header.Peek("Access-Control-Request-Method")) > 0
 }
 
 // homeOf is the same on every node. Each request of a rehearsal has a key of its own.

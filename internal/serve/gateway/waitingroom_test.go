@@ -105,6 +105,15 @@ func TestPreflightDoesNotWait(t *testing.T) {
 	}
 }
 
+func TestOrderThatPosesAsAPreflightWaits(t *testing.T) {
+	for _, body := range []string{"Content-Length: 2\r\n\r\n42", "Transfer-Encoding: chunked\r\n\r\n2\r\n42\r\n0\r\n\r\n"} {
+		answer := newBoxOffice(t, notYet).exchange([]byte("OPTIONS /function/f/order HTTP/1.1\r\nHost: shop\r\nAccess-Control-Request-Method: POST\r\n" + body))
+		if !bytes.HasPrefix(answer, []byte("HTTP/1.1 429")) {
+			t.Errorf("got %s", answer)
+		}
+	}
+}
+
 func TestRefusedNewcomerDrawsAPlace(t *testing.T) {
 	b := newBoxOffice(t, manifest.WaitingRoom{On: true})
 	b.front.gateway.GiveUp() // which refuses as the router does
