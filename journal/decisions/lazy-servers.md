@@ -70,10 +70,15 @@ The second row ran beside a benchmark of ours. `one-show-32` on 32 machines of f
 | Before | | | | | 9.6 | 15.4 |
 | As the second row | 24.8 | 54.2 | 40.4 | | | |
 | As the third | 31.7 | | 37.9 | 41.0 | 10.7 | 27.3 |
+| With faults shared too; a new seed, and 20 to 27% withheld | **40.3** | **32.7** | 39.3 | 42.4 | | |
+
+**In that last pair Node.js lost more than `full-only`,** and the cause is not shown. Its hosts withheld 20% against 23%, so they do not excuse it. The holders served a third as much in the first 2 s, perhaps since they
+traced. The set came only after 2.6 s, and the clones that had started ahead of it took the cores that the copy needed: most images were whole after 5 to 7 s, against 3 to 4. Before these changes Node.js had
+hardly any lazy clones, so on starved machines this may be a step back. Next to try: no lazy server on a node whose copy waits for a core, and fewer clones at once.
 
 In Go the sites without a holder now served after 1.0 and 1.4 s.
 
-**A third is missed,** at 0.6 in Node.js and 0.7 in Java on one machine, and on machines at 0.5 to 0.6, 0.9, and 0.4 in Go. Node.js's first lazy clones now serve after 0.9 s, where they took 2.5. What stands in the way:
+**A third is missed,** at 0.6 in Node.js and 0.7 in Java on one machine, and on machines at 0.5 to 1.2, 0.9, and 0.4 in Go. Node.js's first lazy clones now serve after 0.9 s, where they took 2.5. What stands in the way:
 
 - **Java's set is as large as its collector has made it:** 2,200 chunks in one run and 5,800 in another, which is 37% of the image.
 - **The holders.** On four cores they start six clones at once, while they send and forward. Those were ready after 0.4 to 1.2 s, and the two holders served under 1,000 requests a second meanwhile. So the set is learnt late.
