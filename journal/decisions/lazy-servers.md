@@ -72,7 +72,7 @@ The second row ran beside a benchmark of ours. `one-show-32` on 32 machines of f
 | As the third | 31.7 | | 37.9 | 41.0 | 10.7 | 27.3 |
 | With faults shared too; a new seed, and 20 to 27% withheld | **40.3** | **32.7** | 39.3 | 42.4 | | |
 
-**In that last pair Node.js lost more than `full-only`,** and the cause is not shown. Its hosts withheld 20% against 23%, so they do not excuse it. The holders served a third as much in the first 2 s, perhaps since they
+**In that last pair Node.js lost more than `full-only`,** and the cause is not shown. Its hosts withheld 23% against 20%, which is hardly enough to excuse it. The holders served a third as much in the first 2 s, perhaps since they
 traced. The set came only after 2.6 s, and the clones that had started ahead of it took the cores that the copy needed: most images were whole after 5 to 7 s, against 3 to 4. Before these changes Node.js had
 hardly any lazy clones, so on starved machines this may be a step back. Next to try: no lazy server on a node whose copy waits for a core, and fewer clones at once.
 
