@@ -42,6 +42,9 @@ They come from a fixed number of lanes, so those that wait here are missing at a
 With real processes on ten cores, two of which other work shared, two seeds lost 10.9 and 6.4% for 13.4 and 14.2%. A further run with neither rule changed lost 15.4%. The lower figure had twelve rights of `pricing` survive.
 **That misses 6%.** Eleven instances that each take 11.5 to 12.5 ms can serve 880 to 960 of the 960 a second.
 
+**No gain is shown on machines.** On one seed, `shop-32` lost 4.9% with the change and 4.3% at b921ba2e, and its checkouts 45 and 38%. The hosts withheld a quarter of the time in both, and other commits lie between them.
+Simulated with such machines' costs, its checkouts lost 0.47% for 0.50% on two seeds, and 1.0% for 1.4% on one with the machines slowed unevenly.
+
 The crawl of `hard/shared-callee-8` lost 71.4% with and without the change, on 30 simulated seeds. It has a second state, in which its own lanes fill and its door refuses.
 That came once in those 30 without the change, and never with it. But on one commit it came in `TestTooMuchLoadCostsOnlyTheExcess`, which failed at 74.9% for 74. We did not find what tips it.
 

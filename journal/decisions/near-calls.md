@@ -39,12 +39,14 @@ outlasted the time that we had allowed them, and left no figures. So the seeds a
 
 ## On machines
 
-[The first runs](../measurements/shop-32-on-machines-0.4.md) did not show a gain, so we ran `shop-32` with and without gathering, on the same 32 machines and seed. It had by then ceased to load images in a ramp. One run each:
+[The first runs](../measurements/shop-32-on-machines-0.4.md) did not show a gain, so we ran `shop-32` with and without gathering, on the same 32 machines and seed. One run each:
 
 | | Lost in all, % | Without dead nodes | Checkouts, likewise | Their typical time, ms | Calls to `seats` that took a hop after the kill, % |
 |---|---|---|---|---|---|
 | Spread | 2.2 | 1.5 | 18 | 165 | 100 |
 | **Gathered** | 0.94 | 0.26 | 2.5 | 128 | 45 to 59 |
+
+A second gathered run on that seed lost 1.3%, and 6.6% of its checkouts. With a quarter of the time withheld by the hosts, two gathered runs lost 38 and 45% of theirs; none was spread then.
 
 So it stays. [Each link's time](calls-between-queues.md) agrees: spread, a checkout holds its lane 15 ms longer, and that is enough for the lanes to run out.
 
