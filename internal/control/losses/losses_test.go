@@ -161,6 +161,22 @@ func TestItSaysWhatItLacks(t *testing.T) {
 	}
 }
 
+func TestItSaysThatANodeWasPausedForAFewSeconds(t *testing.T) {
+	for _, requests := range []int64{0, 5} {
+		a := newFake(t, "a", start)
+		a.calm(24, requests)
+		a.at += 5
+		a.calm(30, requests)
+		want := []Missing{{Node: "a", Reason: "down", From: timeOf(start + 24), To: timeOf(start + 30)}}
+		if r := report(t, start, a.at, a); r.Complete || !slices.Equal(r.Missing, want) {
+			t.Error(r.Text())
+		}
+		if r := report(t, start, start+23, a); !r.Complete {
+			t.Error(r.Text())
+		}
+	}
+}
+
 func TestADormantFunctionLeavesNoRecordAndItsNodesRoomCounts(t *testing.T) {
 	a, b := newFake(t, "a", start), newFake(t, "b", start)
 	b.shop.Ready = 9

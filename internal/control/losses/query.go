@@ -102,8 +102,8 @@ func (r *Recorder) findAbsences(q Query, sum *Summary) (trouble error) {
 			trouble = cmp.Or(trouble, err)
 			continue
 		}
-		away := p.at-before.at > deadAfter || p.first != 0 && before.cores > 0
-		if gap := (Gap{before.at, p.at, before.last == 0}); away && p.at > q.From && before.at < q.To {
+		away := p.at-before.at > deadAfter || p.first != 0 && before.cores > 0 || p.stalledFrom != 0
+		if gap := (Gap{max(before.at, p.stalledFrom), p.at, before.last == 0}); away && p.at > q.From && gap.From < q.To {
 			if n := len(sum.Gaps); n == maxGaps {
 				gap, sum.Gaps = Gap{sum.Gaps[n-1].From, gap.To, gap.Abrupt || sum.Gaps[n-1].Abrupt}, sum.Gaps[:n-1]
 			}

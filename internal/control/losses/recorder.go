@@ -20,6 +20,8 @@ const (
 	// A node that runs has a pulse at least every pulseEvery seconds, and counts as away after deadAfter without one.
 	pulseEvery, deadAfter = 10, 15
 	pulseStream           = "node"
+	// What is sent to a stalled node waits in the kernel, and then seems to be answered in time.
+	stalledAfter = 3
 	// A second may seem to end so early, since the agreed time is sometimes set back a little.
 	early = 10 * time.Millisecond
 )
@@ -101,10 +103,13 @@ func (r *Recorder) record(now time.Time, at int64, n Node, last bool) (err error
 	}
 	if p.first == 0 {
 		p.left, p.joined = missingFrom(n.Members, r.members), missingFrom(r.members, n.Members)
+		if at-r.through > stalledAfter {
+			p.stalledFrom = r.through
+		}
 	}
 	was := r.pulse
 	changed := p.roomFree != was.roomFree || p.draining != was.draining || max(p.idleCores-was.idleCores, was.idleCores-p.idleCores) > p.cores/10
-	if busy || changed || last || len(p.left)+len(p.joined) > 0 || at < was.at || at-was.at >= pulseEvery || r.disk.Begins(now, pulseStream) {
+	if busy || changed || last || p.stalledFrom != 0 || len(p.left)+len(p.joined) > 0 || at < was.at || at-was.at >= pulseEvery || r.disk.Begins(now, pulseStream) {
 		unwritten := r.disk.Append(now, pulseStream, p.encode())
 		if err = cmp.Or(err, unwritten); unwritten == nil {
 			r.pulse, r.members = p, n.Members

@@ -144,11 +144,12 @@ type pulse struct {
 	at                                   int64
 	cores, idleCores, roomFree, draining int64
 	first, last                          int64    // of its run
+	stalledFrom                          int64    // the last second that it recorded, if that is over stalledAfter ago
 	left, joined                         []string // the members that it has just seen go and come
 }
 
 func (p *pulse) numbers() []*int64 {
-	return []*int64{&p.at, &p.cores, &p.idleCores, &p.roomFree, &p.draining, &p.first, &p.last}
+	return []*int64{&p.at, &p.cores, &p.idleCores, &p.roomFree, &p.draining, &p.first, &p.last, &p.stalledFrom}
 }
 
 func (p *pulse) encode() []byte { return encode(p.numbers(), words{Left: p.left, Joined: p.joined}) }
