@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forktree/forktree/internal/control/backup"
 	"github.com/forktree/forktree/internal/control/catalog"
 	"github.com/forktree/forktree/internal/memory/snapshot"
@@ -140,22 +142,34 @@ func (p *Publisher) restoreAll(ctx context.Context, staged *Staged, sealer ident
 			return err
 		}
 	}
+	group, together := errgroup.WithContext(ctx)
+	group.SetLimit(restoredAtOnce)
 	for _, fn := range staged.functions {
-		if _, restored := p.config.Catalog.View().Functions[fn.Spec.Name]; restored {
+		if _, restored := p.config.Catalog.View().Functions[fn.Spec.Name]; restored || together.Err() != nil {
 			continue
 		}
+		group.Go(func() (err error) {
+			defer p.survive("the restore of "+fn.Spec.Name, &err)
+			stored := map[snapshot.ID][]string{}
+			err = p.restoreFunction(together, fn, stored)
+			for retries := 3; errors.Is(err, catalog.ErrFenced) && retries > 0; retries-- {
+				err = p.restoreFunction(together, fn, stored)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", fn.Spec.Name, err)
+			}
+			return nil
+		})
 		progress.Step("restoring " + fn.Spec.Name)
-		stored := map[snapshot.ID][]string{}
-		err := p.restoreFunction(ctx, fn, stored)
-		for retries := 3; errors.Is(err, catalog.ErrFenced) && retries > 0; retries-- {
-			err = p.restoreFunction(ctx, fn, stored)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", fn.Spec.Name, err)
-		}
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return err
 	}
 	return p.withCatalog(ctx, p.config.Catalog.EndRestore)
 }
+
+// restoredAtOnce functions overlap their round trips to other sites and to etcd.
+const restoredAtOnce = 4
 
 // restoreFunction prefers the nodes that stored names from an earlier try.
 func (p *Publisher) restoreFunction(ctx context.Context, fn catalog.Function, stored map[snapshot.ID][]string) error {
