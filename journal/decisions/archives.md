@@ -21,4 +21,7 @@ so that one is saved beside the archive. A client sends only a key derived from 
 **Time,** for two revisions of the checkout, 1,081 MB, on four local nodes and crowded cores: a backup took 2.2 and 2.6 s, where `cat` and `sync` took 0.6. A restore took 7.7 s, of which 3.3 was reading.
 A cluster that was not empty refused that archive in 0.06 s. A reader that stalled for 25 s still got all of it.
 
+Small functions wait for round trips, about 0.5 s each across two sites. So four are restored at a time, as many as a node deploys at once.
+107 of them took 92.5, 51.2 and 51.4 s one by one, and in turn with that 15.3, 28.0 and 16.2 s, on crowded cores. No other number than four was tried.
+
 **Left out:** named tokens, since a revoked one must not return, and the audit log. The first stored copy of everything lands on the node that took the archive.

@@ -66,3 +66,22 @@ difference is that a server's short answer with a trailer stated its length.
 | A Go function's call of over 1 MiB to a server with no `max_body_kb` panicked, since a call in memory had no `SetReadDeadline`. | Fixed. It no longer embeds a nil connection, so the compiler finds a missing method. |
 | That panic's exchange went back to the pool with its upload, and another buyer's request got 502. | Fixed. Such an exchange is not used again. |
 | Once, an h2c server's answer was cut, and its healthy instance was replaced for a timeout. | Fixed, and reproduced in `TestGRPCServer`. If a head came just at the `timeout`, `judgedBody` gave the probe a deadline that had passed. That one answer is still cut. |
+
+## Backups, refreshes, the waiting room and reports
+
+A tester used these from the documents, on local clusters of three to six nodes with crowded cores. The servers were small ones in Node.js,
+Python and Java, beside a Go function and a container image. Each trial ran once, at some hundreds of requests a second at most.
+
+| Tried | Verdict |
+|---|---|
+| A backup under load, with refreshes, renewals every 10 s, a delete, new secrets, a reader that stalls, a holder killed and one paused | Held. No buyer was lost, and the restore gave the latest data, secrets and split. |
+| A full disk, signals, a closed pipe, gzip, a cut archive, another token, named tokens | Held. The former file stayed, and no partial one was left. |
+| A restore that is interrupted, loses its node, or follows the deletion of the same functions; one of what c03f4e22 had stored; 107 functions | Held. It took 0.5 s for each small function, and is now [three times as fast](../decisions/archives.md). |
+| 30 refreshes in a row in Python, 22 in Java; hooks that fail, hang, exit or redirect; 30 MB of input; the publisher killed | Held. No id repeated among 33,075 across refreshes, and no hook saw a clone's secret. |
+| Odd manifests and pages, 23 spellings of exempt paths, mangled cookies, caching headers, HTTP/2, TLS, WebSockets, a restart of all nodes | Held. A pass or a place that 100 addresses copied got 8 to 32 of 500 requests through. |
+| Affinity and a split, with a node killed and one paused | Held. Only those nodes' buyers moved, and none changed revision. |
+| One buyer repeats the request that ends its pass | **Broke `max_active`:** each repeat freed a seat. Now it frees one at each node at most. |
+| `OPTIONS` with a body, posing as a preflight | **Passed the room** before its opening. Fixed. One with no body still reaches the function. |
+| A report after a node was paused for 6 s | **Said that nothing was lost or missing,** though 59 buyers were late. It now names a stall of over 3 s, and still cannot count those buyers. |
+| 40 or 50 buyers 0.2 s apart, with `max_active: 3` or `max_per_minute: 60` | Open. In four runs the unluckiest was passed by 11, 6, 12 and 15 later buyers, since those who are called race for a node's turn. |
+| 60 buyers at once, seconds after a split of 50 to 50 | Open. 46 got the older revision, and their cookies keep them there. Later buyers were split exactly. |
