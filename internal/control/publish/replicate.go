@@ -146,14 +146,22 @@ type outcome struct {
 	err  error
 }
 
-// probeInTurn yields each node with its probe's error, until ctx ends.
+// probeInTurn yields each node with its probe's error, until ctx ends. No probe outlasts it.
 func (p *Publisher) probeInTurn(ctx context.Context, nodes []string, id snapshot.ID) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
+		var probing sync.WaitGroup
+		defer probing.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		for batch := range slices.Chunk(nodes, candidatesAtOnce) {
 			probes := make([]chan error, len(batch))
 			for i, node := range batch {
 				probes[i] = make(chan error, 1)
-				go func() { _, err := p.probe(ctx, node, id); probes[i] <- err }()
+				if node == p.config.Name { // a look at its own disk cannot be cancelled
+					probes[i] <- nil
+					continue
+				}
+				probing.Go(func() { _, err := p.probe(ctx, node, id); probes[i] <- err })
 			}
 			for i, node := range batch {
 				if err := <-probes[i]; ctx.Err() != nil || !yield(node, err) {
@@ -205,9 +213,11 @@ func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifes
 		_, err := p.shelf.ensure(ctx, m, nil)
 		return err
 	}
+	var probing sync.WaitGroup
+	defer probing.Wait()
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
-	go func() {
+	probing.Go(func() {
 		for heard := time.Now(); poll.Sleep(ctx, p.timing.tick); {
 			if _, err := p.probe(ctx, node, m.ID()); err == nil {
 				heard = time.Now()
@@ -215,7 +225,7 @@ func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifes
 				abandon(fmt.Errorf("it stopped answering: %w", err))
 			}
 		}
-	}()
+	})
 	err := p.config.Peers.Store(ctx, node, m, []string{p.config.Name})
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
