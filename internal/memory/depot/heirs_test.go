@@ -9,6 +9,7 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
+	"github.com/forktree/forktree/internal/telemetry/event"
 	"github.com/forktree/forktree/internal/testkit/testenv"
 )
 
@@ -16,6 +17,8 @@ import (
 func (n *node) foresee(base snapshot.Manifest, wait time.Duration) {
 	t := n.fleet.t
 	t.Helper()
+	// An image is whole a moment before its fetch has ended, and nothing is to be touched until then.
+	eventually(t, "the fetch to end", func() bool { return len(n.eventsOf(event.FetchDone)) > 0 })
 	n.Foresee(map[snapshot.ID]time.Duration{base.ID(): wait})
 	eventually(t, "touched memory", func() bool { return n.Stats().ReserveMissingBytes == 0 })
 	testenv.Need(t, n.Stats().ReserveBytes == base.MemoryBytes, "a kernel that can touch memory ahead")
@@ -29,7 +32,6 @@ func TestSuccessorTakesTheMemoryThatWasTouchedForIt(t *testing.T) {
 	f.restart()
 	n := f.start("b1", f.publishAfter(a1, base))
 	check(t, n.Fetch(base, from("a1")))
-	eventually(t, "the base", func() bool { return n.statusOf(base).Whole })
 	n.foresee(base, time.Minute)
 	n.Foresee(nil) // it has been published
 	check(t, n.FetchSuccessor(f.manifest, from("a1")))
