@@ -243,7 +243,8 @@ func (s *survey) lastingLoad() bunched {
 		inflow:   state.inflow.Update(s.Now, max(s.plan.Overflow, s.plan.Inflow), tuning.InflowPatience),
 		claimed:  state.claimed.Update(s.Now, s.claimed, pool.SlowRequest),
 	}
-	if s.unmet() > 0 || s.service > pool.SlowRequest {
+	chance := math.Sqrt(float64(s.plan.Outlook.Running()))
+	if float64(s.unmet()) > chance || s.service > pool.SlowRequest {
 		return bunched{s.imported, max(b.inflow, s.plan.Overflow), s.claimed}
 	}
 	return b
