@@ -243,11 +243,15 @@ func (s *survey) lastingLoad() bunched {
 		inflow:   state.inflow.Update(s.Now, max(s.plan.Overflow, s.plan.Inflow), tuning.InflowPatience),
 		claimed:  state.claimed.Update(s.Now, s.claimed, pool.SlowRequest),
 	}
-	chance := math.Sqrt(float64(s.plan.Outlook.Running()))
-	if float64(s.unmet()) > chance || s.service > pool.SlowRequest {
-		return bunched{s.imported, max(b.inflow, s.plan.Overflow), s.claimed}
+	overflow := s.plan.Overflow
+	switch {
+	case s.service > pool.SlowRequest:
+	case s.unmet() > 0: // by chance it lacks one for a moment, which is no reason to end four
+		overflow = min(overflow, b.inflow+float64(s.unmet()))
+	default:
+		return b
 	}
-	return b
+	return bunched{s.imported, max(b.inflow, overflow), s.claimed}
 }
 
 // presentNeed is the instances that the requests which come now call for. It leaves out calls that are yet to be made.
