@@ -85,3 +85,14 @@ Python and Java, beside a Go function and a container image. Each trial ran once
 | A report after a node was paused for 6 s | **Said that nothing was lost or missing,** though 59 buyers were late. It now names a stall of over 3 s, and still cannot count those buyers. |
 | 40 or 50 buyers 0.2 s apart, with `max_active: 3` or `max_per_minute: 60` | Open. In four runs the unluckiest was passed by 11, 6, 12 and 15 later buyers, since those who are called race for a node's turn. |
 | 60 buyers at once, seconds after a split of 50 to 50 | Open. 46 got the older revision, and their cookies keep them there. Later buyers were split exactly. |
+
+## The full run at dace36e6
+
+Four tests failed, on crowded cores. None lost data or gave a wrong answer.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestNodeWhoseDiskHangsHoldsUpNoRepair` | A race: a cancelled probe outlasted its deploy, and read the settings that the test then changed. Four more tests change them so. | A copy waits for its probes, and no test changed. With probes delayed by up to 100 ms, 3 of 12 runs raced before, and none of 12 after. |
+| `TestSuccessorTakesTheMemoryThatWasTouchedForIt` | The test took a whole image for an ended fetch. In between, no memory is yet to be touched, which it read as a kernel that cannot. The node does begin once the fetch ends. | The test waits for that end, and asserts the same. With the gap widened to 100 ms, it failed twice in two runs before, and passed twice after. |
+| `TestCrowdedFleetsComeToAFairRest`, seed 22 | A fleet that was short for a moment let one site claim four places. | [Fixed in the planner](../decisions/lasting-claims.md#a-fleet-that-lacks-one-instance-for-a-moment), and the test is unchanged. |
+| `TestWhatEachReleaseStoredOpensWhole` | Go's build cache was pruned by hand while an old release was being built. | Nothing to fix. |
