@@ -23,7 +23,7 @@ Turns in a split count only new buyers. A script or style sheet with no cookie i
 
 ## To prefer the unbound was not enough
 
-The first version did what was asked: a scale-in took the instances with the fewest buyers, on the node and across the site. Its tests passed.
+In the first version a scale-in took the instances with the fewest buyers, on the node and across the site. Its tests passed.
 Then the lab's buyers made five steps 3 s apart, through a twentyfold spike on six nodes with no fault. **A third to a half of them changed instance.** A node forks for its own queue and lets the
 instance go a second later, and targets shift between nodes, so a pool shrinks many times in one purchase. By then every instance has buyers.
 
@@ -53,11 +53,11 @@ A bound request waits for one instance while another is free, so with one lane e
 ## Checked
 
 socket.io serves 50 of 50, and 200 of 200 pages get their script. Tomcat 10.1's own `carts.jsp` kept its items through three gateways in turn, on four clones, for three buyers of three.
-`test/affinity` has all three as tests, and `test/upgrade` runs beside a node of 0.3.
+`test/affinity` has all three as tests, and `test/upgrade` runs a split beside a node of c03f4e22.
 
 ## Limits
 
-- Every gateway may dial every node that has bound buyers. That was not run beyond 16 nodes.
+- Every gateway may dial every node that has bound buyers. That was not run beyond 8 nodes.
 - A buyer whose node is frozen waits about half the deadline once. One whose node refuses connections moves at once.
 - A small canary still yields its right on a node that is full, and its buyers change revision if all nodes do so.
 - A release is no split. While it replaces instances, a page may still meet the other revision.

@@ -43,3 +43,16 @@ statuses that name no snapshots, and voters that cannot prove themselves.
 | A function's record is a list of one | Only there does 0.2 heed its format. It would otherwise take a replica's revision for a clone's. All are now written so |
 | Two kinds of frame inside a sign of life | 0.2 hangs up on them in a header. That is `mesh/1`; a second version would add code until 0.2 is kept out for good |
 | Reading bare records, records with no code numbers and requests with no order | Users have stored them |
+
+## Format 5: a note is no guard
+
+The keys `waiting_room`, `affinity` and `refresh` first came without a new format, and the changelog asked to upgrade all nodes before using them. But c03f4e22 has format 4 too, so nothing refused them.
+Two new nodes and one of c03f4e22 took a deploy whose room opened in 2099. The new gateways answered 429, and the old one 200. After one `set --quota` through the old node **all three answered 200**:
+it had written the record back without the room. A test had deployed `affinity` beside such a node, and passed, since that node wrote nothing.
+
+| Option | |
+|---|---|
+| Only records with one of those keys need format 5 | Other deploys would go on during an upgrade. Not built: it is the format for each manifest again, and each later key must be remembered there. `Start.Sample` and `Temporary` are new since c03f4e22 too |
+| **Raise the format** | Chosen. New nodes publish and renew nothing beside c03f4e22, and after their first publish or rollback no node can go back to it |
+
+The notice of a release needs no format. It has a key of its own, which older nodes pass over, and is only a hint.

@@ -12,37 +12,47 @@ import (
 	"github.com/forktree/forktree/internal/testkit/clustertest"
 )
 
-func TestNodeOfTheLastReleaseServesBuyersWithAffinity(t *testing.T) {
+// Such a node would sell past a waiting room, and write the record back without the keys that it does not know.
+// So nothing is published beside it, and only a split gives buyers bonds meanwhile.
+func TestNodeOfTheLastReleaseServesBoundBuyersAndGetsNoKeyThatItWouldLose(t *testing.T) {
 	old := startRelease(t, "c03f4e22")
 	current, nodes := old.upgraded(), old.cluster.Nodes
 	old.setSecret("key", "sesame")
+	old.deployGreeter("greeter", "clone: true", "Hello", "Howdy")
+	old.run("traffic", "greeter", "1=50", "2=50")
 	for _, node := range nodes[:2] {
 		current.check(node.Stop(2 * time.Minute))
 		node.Binary = current.program
 		clustertest.Restart(t, node)
 	}
 	current.awaitWhole()
-	current.deployGreeter("greeter", "clone: true\naffinity: cookie", "Hello")
-	current.run("scale", "greeter", "9")
 
+	dir := current.newGreeter("sale")
+	current.writeManifest(dir, "sale", "clone: true\naffinity: cookie\nwaiting_room: true", "Hello")
+	if said, err := current.command("deploy", dir).CombinedOutput(); err == nil || !strings.Contains(string(said), "older version of forktree ("+nodes[2].Name+")") {
+		t.Errorf("the deploy ended with %v: %s", err, said)
+	}
+
+	current.run("scale", "greeter", "9")
 	for first := range nodes {
 		jar, _ := cookiejar.New(nil) // it cannot fail
 		buyer := http.Client{Jar: jar}
-		var home string
+		var home, homeGreeting string
 		for i := range 12 {
 			at := (first + i) % len(nodes)
 			response, err := buyer.Get(fmt.Sprint(nodes[at].GatewayURL(), "/function/greeter/?name=", i))
 			current.check(err)
 			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
-			instance := response.Header.Get("Forktree-Instance")
-			if string(body) != fmt.Sprint("Hello ", i, " sesame") {
+			greeting, right := strings.CutSuffix(string(body), fmt.Sprint(" ", i, " sesame"))
+			if !right || greeting != "Hello" && greeting != "Howdy" {
 				t.Fatalf("%s answered %s: %s", nodes[at].Name, response.Status, body)
 			}
-			if knows := at < 2; knows && home != "" && instance != home && !strings.HasPrefix(home, nodes[2].Name) {
-				t.Errorf("%s moved the buyer from %s to %s", nodes[at].Name, home, instance)
+			instance := response.Header.Get("Forktree-Instance")
+			if knows := at < 2; knows && home != "" && greeting != homeGreeting && !strings.HasPrefix(instance, nodes[2].Name) {
+				t.Errorf("%s moved the buyer from %s of %s to %s of %s", nodes[at].Name, homeGreeting, home, greeting, instance)
 			} else if knows {
-				home = instance
+				home, homeGreeting = instance, greeting
 			}
 		}
 	}

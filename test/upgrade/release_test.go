@@ -111,16 +111,27 @@ func (o operator) setSecret(name, value string) {
 // deployGreeter publishes a revision for each greeting, with the operator's own SDK.
 func (o operator) deployGreeter(name, extraKeys string, greetings ...string) {
 	o.t.Helper()
-	dir := filepath.Join(o.t.TempDir(), name)
+	dir := o.newGreeter(name)
+	for _, greeting := range greetings {
+		o.writeManifest(dir, name, extraKeys, greeting)
+		o.run("deploy", dir)
+	}
+}
+
+func (o operator) newGreeter(name string) (dir string) {
+	o.t.Helper()
+	dir = filepath.Join(o.t.TempDir(), name)
 	o.run("new", dir)
 	source, err := os.ReadFile("testdata/greeter/main.go")
 	o.check(err)
 	o.check(os.WriteFile(filepath.Join(dir, "main.go"), source, 0o644))
-	for _, greeting := range greetings {
-		const manifest = "name: %s\nquota: 9\ndeadline: 30s\ntimeout: 30s\nsecrets: [key]\nenv: {GREETING: %s}\nsample: {path: /}\n%s\n"
-		o.check(os.WriteFile(filepath.Join(dir, "forktree.yaml"), fmt.Appendf(nil, manifest, name, greeting, extraKeys), 0o644))
-		o.run("deploy", dir)
-	}
+	return dir
+}
+
+func (o operator) writeManifest(dir, name, extraKeys, greeting string) {
+	o.t.Helper()
+	const manifest = "name: %s\nquota: 9\ndeadline: 30s\ntimeout: 30s\nsecrets: [key]\nenv: {GREETING: %s}\nsample: {path: /}\n%s\n"
+	o.check(os.WriteFile(filepath.Join(dir, "forktree.yaml"), fmt.Appendf(nil, manifest, name, greeting, extraKeys), 0o644))
 }
 
 // expect asks every node.

@@ -118,7 +118,13 @@ func upgradeUnderLoad(t *testing.T, commit string) {
 
 // A rollback adds to a record that the old release wrote, and which it would write back without that.
 func TestNodeThatGoesBackToTheOldReleaseCannotRewriteANewerRecord(t *testing.T) {
-	old := startRelease(t, "a219218a")
+	for _, commit := range []string{"a219218a", "c03f4e22"} {
+		t.Run(commit, func(t *testing.T) { goBackAfterARollback(t, commit) })
+	}
+}
+
+func goBackAfterARollback(t *testing.T, commit string) {
+	old := startRelease(t, commit)
 	current := old.upgraded()
 	old.setSecret("key", "sesame")
 	old.deployGreeter("greeter", "", "Hello", "Howdy")

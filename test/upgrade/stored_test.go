@@ -11,7 +11,7 @@ import (
 
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	processtest.Need(t, "shop-python")
-	for _, commit := range []string{"7b44b417", "1cf09d3", "6c59824", "c10dbb62", "a219218a"} {
+	for _, commit := range []string{"7b44b417", "1cf09d3", "6c59824", "c10dbb62", "a219218a", "c03f4e22"} {
 		t.Run(commit, func(t *testing.T) {
 			old := startRelease(t, commit)
 			old.setSecret("key", "first")

@@ -14,7 +14,8 @@ import (
 // change that an earlier version would ignore, or lose when it writes a record back.
 // Versions from before it was kept have 0. A new import for modules raises it too: 2 has may_repeat.
 // 3 has the manifest's key clone, and revisions that run as replicas. 4 has what a start read, and the snapshots that may still run.
-const format = 4
+// 5 has the keys waiting_room, affinity and refresh.
+const format = 5
 
 // oldestFormat is the least that this version works beside. It reads what any has stored.
 const oldestFormat = 3
