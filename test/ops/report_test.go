@@ -223,18 +223,15 @@ func TestAWaitingRoomShowsInTheDashboardTheReportAndTheLog(t *testing.T) {
 	fn.WaitingRoom.Opens = time.Now().Add(time.Hour)
 	clustertest.Deploy(t, cluster, fn, module, "s0-n0")
 	buyers := &till{ids: map[int][]string{}}
+	for range 7 { // in the room's first moment, before its planner knows it
+		buyers.buy(t, cluster.Nodes[0], "")
+	}
 	link, err := cluster.Client("s0-n0").DashboardLink(t.Context())
 	must(t, err)
 	b := openBrowser(t, cluster.Nodes[0].ControlURL(), link)
-	clustertest.Eventually(t, func() error { // the room's own count may miss the buyers of its first moment
-		buyers.buy(t, cluster.Nodes[0], "")
-		tile := evaluate[string](b, `byId("queue")?.textContent ?? ""`)
-		if waiting, rest, _ := strings.Cut(tile, "in the waiting room"); waiting == "0" || rest != ", 0 let in; it is not open yet" {
-			return fmt.Errorf("the page has %q", tile)
-		}
-		return nil
-	})
-	if r := asJSON[losses.Report](t, cluster, "report", "shop"); r.Queued != int64(len(buyers.ids[http.StatusTooManyRequests])) || r.Offered != 0 {
+	b.await(`byId("queue")`)
+	b.awaitText("queue", "7in the waiting room, 0 let in; it is not open yet")
+	if r := asJSON[losses.Report](t, cluster, "report", "shop"); r.Queued != 7 || r.Offered != 0 {
 		t.Error(r.Text())
 	}
 	if r := asJSON[loggedRequest](t, cluster, "request", buyers.ids[http.StatusTooManyRequests][0]); r.Outcome != "waiting" || r.Cause != "waiting" {
