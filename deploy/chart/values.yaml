@@ -60,7 +60,8 @@ fencing:
   # controller deletes Nodes. See journal/decisions/kubernetes.md.
   trustDeletion: false
 
-# A PodMonitor and alerts for the Prometheus Operator, and a dashboard for Grafana's sidecar.
+# A PodMonitor and alerts for the Prometheus Operator, and a dashboard for Grafana's sidecar. They are off because an install fails
+# without the operator's definitions. Turn them on where it runs. See journal/decisions/kubernetes.md.
 monitors:
   enabled: false
   labels: {}

@@ -174,6 +174,8 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Name, "name", "", "the node's name, unique in its cluster (default: the host's name)")
 	flags.StringVar(&c.Site, "site", "default", "the site that it stands in")
 	flags.StringVar(&c.Dir, "data", "", "its private folder (default: "+homeEnv+"/nodes/NAME)")
+	// With this a machine can go at any time, and leaves no member or stored copy to miss. It is off where the folder lasts, since a deploy
+	// needs two lasting nodes. Turn it on for machines that an autoscaler takes away. See journal/decisions/kubernetes.md.
 	flags.BoolVar(&c.Temporary, "temporary", false,
 		"hold no stored copy, and leave the cluster for good on stopping (default: if the folder is a Kubernetes emptyDir, unless the node votes)")
 	o.temporaryFlag = flags.Lookup("temporary")

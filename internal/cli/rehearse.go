@@ -53,6 +53,8 @@ itself fell behind. Ctrl-C stops the load, and reports on what was sent.`,
 	flags.StringVar(&o.requests, "requests", "", "a `file` of requests to send in turn, in JSON or YAML; - is standard input")
 	flags.DurationVar(&o.plan.Deadline, "deadline", 0, "a later answer is lost (default the manifest's deadline)")
 	flags.IntSliceVar(&o.plan.Accept, "accept", nil, "the function's `statuses` from 400 up that are right answers, such as 409 for sold out")
+	// This shows whether a waiting room keeps order and keeps buyers in. It is off because the rates then count buyers, and a run
+	// lasts until the queue is gone. Use it for a function with waiting_room. See journal/decisions/buyers-who-queue.md.
 	flags.BoolVar(&o.queue, "queue", false, "the rates are of buyers, who keep cookies, wait in the waiting room and send all the requests in turn")
 	flags.DurationVar(&o.plan.Purchase.Think, "think", time.Second, "with --queue, a buyer's pause between two requests")
 	flags.DurationVar(&o.plan.MaxWait, "max-wait", 5*time.Minute, "with --queue, a buyer who is not done so long after coming is lost")

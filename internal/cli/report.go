@@ -35,7 +35,8 @@ names those whose part it lacks.`,
 	}
 	since := cmd.Flags().String("since", "1h", "how long ago it begins, or a `time` such as 2027-03-05T10:00:00Z")
 	until := cmd.Flags().String("until", "0s", "how long ago it ends, or a `time`")
-	// It is off so that a rehearsal's losses do not pass for buyers'. See journal/decisions/reports.md.
+	// This shows a rehearsal as the nodes recorded it. It is off so that a rehearsal's losses do not pass for buyers'.
+	// Use it to try the report before a sale. See journal/decisions/reports.md.
 	rehearsals := cmd.Flags().Bool("rehearsals", false, "count the requests of rehearsals too")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

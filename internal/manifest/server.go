@@ -45,7 +45,11 @@ type Server struct {
 	AfterClone string   `json:"after_clone,omitempty"` // a path that each clone is sent a POST at, before any traffic
 
 	BeforeCheckpoint string `json:"before_checkpoint,omitempty"` // a path that the parent is sent a POST at, after its warm-up
-	Refresh          string `json:"refresh,omitempty"`           // one that it is sent a POST at once it has been restored, to bring its data up to date
+
+	// Refresh is a path that the restored parent is sent a POST at, to bring its data up to date. A checkout of 600 MB then takes new
+	// prices in 7 s, for 16. It is off because only the program can reload its data. Name one where start-up loads much.
+	// See journal/decisions/server-refresh.md.
+	Refresh string `json:"refresh,omitempty"`
 
 	// These secrets are given to the parent, so they are in the snapshot.
 	StartSecrets []string          `json:"start_secrets,omitempty"` // as files
