@@ -84,3 +84,31 @@ A third model, which also wrote none of them, read the files that had lost lines
 | `soak_test.go` | The same seed, length and rate. It did not check whether the verdict excuses more under troubles. |
 | `ledger.pml` | Broader. Its planted flaws have two nodes, so none tries the guard for a third. |
 | `site_test.go`, `web_test.go`, `layers_test.go` | As strict, or stricter. |
+
+## A reading from dec84c24
+
+Another model that had written none of the changes read every existing test, golden file, scenario, example and generator of the lab that lost lines, up to 894d5239.
+It ran only the tests that it changed. No test was deleted, no scenario's load changed, and no seed, limit or timing of a fault test.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestRenewalIsOverdueOnlyOnceItHasHadItsTime` | 46 and 48 minutes of an hour, for 31 and 33, since a renewal may wait out a peak. | As tight about the new rule, and still no clone starts past `max_age`. **But `status` tells of a renewal that silently does not come with 13 minutes left, for 28, also with no peak.** A failed one it tells at once. The changelog says so. |
+| `TestAWaitingRoomShowsInTheDashboardTheReportAndTheLog` | It had come to want any count above 0, to get round an undercount. | Eased, and strict again: seven buyers come in the room's first moment, and the page and the report must say 7. |
+| `TestNodeOfTheLastReleaseServesBuyersWithAffinity` | It deployed `affinity` beside c03f4e22, which [is not safe](../decisions/versions.md#format-5-a-note-is-no-guard). | Wrong, and replaced by its reader, so that wants a second look. The deploy must now be refused. The same buyers are bound by a split, to a revision and not to an instance. The tests of going back and of stored data now run c03f4e22 too. |
+| plan/source's `crawl` | The last copy ends at 2,538 ms, for 2,651, and the holder sends 1.26 images, for 1.30. | The same input, and a better result. |
+| `TestDashboardWorksOutLossesAndLatenciesAndFitsAPhone` | 257 lost, for 250. | The same input. Its seven 5xx now count as lost, which is stricter. |
+| `FuzzHandOver` | It parses a copy, since the parser now works in place. | As strict: the encoding must equal the untouched input. It has one more seed. |
+| `TestSuccessorIsHeldBackOnlyBrieflyAndOnlyOnABusyNode` | A node with four clones is no longer held back. | The same three cases, with one clone, and a fourth for the new rule. |
+| test/kube's `scale` | It repeats only if no node answered its ping. | Stricter: it had repeated after any error. |
+| `TestEveryFetchEnds`, `TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun`, test/ops' tracing | Spares, more callers, more attributes. | Stricter. With several followers allowed, only some rounds have the former single one. |
+| The dashboard's scene | Its fake server falls back to the checkout for any unknown function. | As strict. |
+
+The others follow renamed calls, with the same values.
+
+| The lab and the examples | Verdict |
+|---|---|
+| [The browsers' own TLS](../decisions/cheap-browsers.md) | By its code, the node does no less than for Go's client before: a full hybrid handshake with fresh keys of its own, a signature, and now a ticket. A test holds the curve. **A real browser is heavier than either:** it sends a dozen headers, where these send three. The client no longer checks the certificate or the signature. Weights are asked for in HTTP/1.1. |
+| [The link model's lumps](../decisions/link-model.md#crowded-flows) | No link is faster, and bytes come up to 8 ms later. But the model takes less of the shared cores, and a node reads less often. **So a comparison on one machine with an earlier commit flatters the product,** as the journal says beside `small-sites-burst-24`. The model's benchmark now writes four records at once, so its earlier figures do not compare. |
+| The checkouts' `refresh` hooks | A checkout does the same work, and the lab's releases are still whole deploys, so no scenario is lighter. But these two examples are no longer servers with no change for forktree, and their renewals and `forktree snapshot` use the hook. |
+| The checker's time for an answer | Longer by one `timeout`, only where a function has a waiting room. **Promise 3 gave that up:** it now allows such a function 10 s more. |
+| `FirstCopy` | It also counts a copy that is whole after the run's end, so the tail can only look longer. |
