@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/cookiejar"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,7 +57,13 @@ func TestNodeOfTheLastReleaseServesBoundBuyersAndGetsNoKeyThatItWouldLose(t *tes
 			}
 		}
 	}
-	// A new gateway hands a bond to the old node, which serves the request as any other.
+	// A new gateway with no instance hands the bond to the old node, which serves the request as any other.
+	for _, node := range nodes[:2] {
+		current.check(node.Stop(2 * time.Minute))
+		node.Args = append(slices.Clone(node.Args), "--room=0")
+		clustertest.Restart(t, node)
+	}
+	current.awaitWhole()
 	for _, node := range nodes[:2] {
 		request, _ := http.NewRequest(http.MethodGet, node.GatewayURL()+"/function/greeter/", nil)
 		request.Header.Set("Cookie", "forktree-bond-greeter=1."+nodes[2].Name+"-0123456789ab")
