@@ -87,7 +87,7 @@ A third model, which also wrote none of them, read the files that had lost lines
 
 ## A reading from dec84c24
 
-Another model that had written none of the changes read every existing test, golden file, scenario, example and generator of the lab that lost lines, up to 894d5239.
+Another model that had written none of the changes read every existing test, golden file, scenario, example and generator of the lab that lost lines, up to 2627d40e.
 It ran only the tests that it changed. No test was deleted, no scenario's load changed, and no seed, limit or timing of a fault test.
 
 | Test | What changed | Verdict |
@@ -101,6 +101,7 @@ It ran only the tests that it changed. No test was deleted, no scenario's load c
 | `TestSuccessorIsHeldBackOnlyBrieflyAndOnlyOnABusyNode` | A node with four clones is no longer held back. | The same three cases, with one clone, and a fourth for the new rule. |
 | test/kube's `scale` | It repeats only if no node answered its ping. | Stricter: it had repeated after any error. |
 | `TestEveryFetchEnds`, `TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun`, test/ops' tracing | Spares, more callers, more attributes. | Stricter. With several followers allowed, only some rounds have the former single one. |
+| The depot's tests of a successor's memory | They wait for the base's fetch to end, and not only for a whole image. | As strict: only their setup changed. |
 | The dashboard's scene | Its fake server falls back to the checkout for any unknown function. | As strict. |
 
 The others follow renamed calls, with the same values.
