@@ -88,6 +88,8 @@ type Request struct {
 
 	due        time.Time // see WithDue; zero for the node's own
 	firstCalls []*firstCall
+
+	failure *atomic.Pointer[Failure] // nil but in SendSample
 }
 
 // Expect describes an encoded request that the instance is about to get. The caller may be nil, and so is the result then.
@@ -103,6 +105,9 @@ func (c *Caller) Expect(ctx context.Context, encoded []byte) *Request {
 	r.rehearsal = field(abi.RehearsalHeader) != nil
 	r.inherited, _ = ctx.Value(termsKey{}).(timedTerms)
 	r.due, _ = ctx.Value(dueKey{}).(time.Time)
+	if r.sample {
+		r.failure, _ = ctx.Value(failureKey{}).(*atomic.Pointer[Failure])
+	}
 	return r
 }
 

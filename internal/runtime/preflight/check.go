@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/poll"
 )
 
@@ -145,8 +148,8 @@ var errWorn = errors.New("it had used up its memory")
 
 // sample returns the exchanges that a new clone got through before any error.
 func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges []exchange, err error) {
-	var calls recorder
-	clone, err := start(ctx, Trial{Observe: calls.observe})
+	var sentOut recorder
+	clone, err := start(ctx, Trial{Observe: sentOut.observe})
 	if err != nil {
 		return nil, err
 	}
@@ -157,16 +160,25 @@ func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges
 	defer func() { dismiss(); <-clone.Gone() }()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(grace, clone.Kill) })()
 	for began := time.Now(); len(exchanges) < leastSamples || len(exchanges) < mostSamples && time.Since(began) < samplingTime; {
-		sent := time.Now()
-		answer, err := clone.Invoke(ctx, nil, fn.SampleRequest())
-		took := time.Since(sent)
-		if !poll.Sleep(ctx, samplePause) {
-			return exchanges, context.Cause(ctx)
-		}
+		// Every try is an exchange, so that two clones' stay in step.
+		encoded, call, err := calls.SendSample(ctx, func(ctx context.Context) ([]byte, error) {
+			sent := time.Now()
+			answer, err := clone.Invoke(ctx, nil, fn.SampleRequest())
+			took := time.Since(sent)
+			if !poll.Sleep(ctx, samplePause) {
+				return nil, context.Cause(ctx)
+			}
+			if err == nil {
+				exchanges = append(exchanges, exchange{answer, sentOut.take(), took})
+			}
+			return answer, err
+		})
 		if err != nil {
 			return exchanges, err
 		}
-		exchanges = append(exchanges, exchange{answer, calls.take(), took})
+		if answer, _ := abi.ParseResponse(encoded); answer.Status >= http.StatusInternalServerError && call.Passing() {
+			return nil, call.Explain(fmt.Errorf("it was answered with %d", answer.Status))
+		}
 		if poll.Closed(clone.Retiring()) {
 			return exchanges, errWorn
 		}

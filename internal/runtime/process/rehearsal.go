@@ -25,7 +25,7 @@ func (in *instance) rehearse(sample []byte, n int) error {
 		in.rehearseStart()
 	}
 	if n%plainEvery != 0 {
-		answer, err := in.ask(asFromGateway(sample, n))
+		answer, _, err := in.ask(asFromGateway(sample, n))
 		if err != nil {
 			return fmt.Errorf("the sample request failed: %w", err)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
@@ -123,8 +124,8 @@ func (in *instance) checkInService(ctx context.Context) error {
 	if _, err := in.awaitReady(ctx, restLimit); err != nil {
 		return err
 	}
-	if answer, err := in.ask(in.fn.SampleRequest()); err == nil && answer.Status == http.StatusServiceUnavailable {
-		return errors.New("it answered the sample with 503")
+	if answer, call, err := in.ask(in.fn.SampleRequest()); err == nil && answer.Status == http.StatusServiceUnavailable {
+		return call.Explain(errors.New("it answered the sample with 503"))
 	}
 	return nil
 }
@@ -185,9 +186,15 @@ func (w *warmup) measureClone(ctx context.Context, t *template, parent parentEvi
 // request that comes there. A thread cannot be aimed at, but a pool's threads take turns.
 func (in *instance) sampleEveryWorker() error {
 	sample := func(c client) error {
-		response, _, err := c.do(context.Background(), nil, in.fn.SampleRequest(), time.Now().Add(in.fn.Timeout))
+		response, call, err := calls.SendSample(context.Background(), func(ctx context.Context) ([]byte, error) {
+			open := in.caller.Expect(ctx, in.fn.SampleRequest())
+			open.Begin()
+			defer open.End()
+			response, _, err := c.do(ctx, nil, in.fn.SampleRequest(), time.Now().Add(in.fn.Timeout))
+			return response, err
+		})
 		if answer, _ := abi.ParseResponse(response); err == nil && answer.Status >= http.StatusInternalServerError {
-			err = fmt.Errorf("it was answered with %d", answer.Status)
+			err = call.Explain(fmt.Errorf("it was answered with %d", answer.Status))
 		}
 		if err != nil {
 			return fmt.Errorf("the sample request failed in another worker or thread: %w", err)

@@ -186,9 +186,9 @@ func (in *instance) sample(request []byte) error {
 }
 
 func (in *instance) answerToSample(request []byte) (abi.Response, error) {
-	answer, err := in.ask(request)
+	answer, call, err := in.ask(request)
 	if err == nil && answer.Status >= 500 {
-		err = fmt.Errorf("it was answered with %d: %.200q", answer.Status, in.output.Redact(string(answer.Body)))
+		err = call.Explain(fmt.Errorf("it was answered with %d: %.200q", answer.Status, in.output.Redact(string(answer.Body))))
 	}
 	if err != nil {
 		return answer, fmt.Errorf("the sample request failed: %w", err)

@@ -69,12 +69,14 @@ func (in *instance) prove() (err error) {
 	const tries = 4
 	for range tries {
 		began := time.Now()
-		response, failed := in.sample(began.Add(in.startTime()))
+		response, call, failed := in.sample(began.Add(in.startTime()))
 		switch took := time.Since(began); {
 		case failed != nil:
 			return failed
+		case response.Status >= http.StatusInternalServerError && call.Passing(): // it has had its tries
+			return in.sampleError(response, call)
 		case response.Status >= http.StatusInternalServerError:
-			err = in.sampleError(response)
+			err = in.sampleError(response, call)
 		case took > in.fn.Deadline:
 			err = fmt.Errorf("the sample request took %v; raise the manifest's deadline above %v, or choose a quicker sample",
 				took.Round(time.Millisecond), in.fn.Deadline)
@@ -137,7 +139,7 @@ func (in *instance) start(code *os.File, module []byte, state wire.State, gaveUp
 
 // runHooks comes after a sample, since hooks may rely on what that sets up. Only the answers after the hooks are judged.
 func (in *instance) runHooks(deadline time.Time) error {
-	_, err := in.runSample(deadline)
+	_, err := in.runSample(context.Background(), deadline)
 	if err == nil {
 		_, err = in.order(deadline, in.fn.MaxMessageBytes(), wire.RunHooks, nil)
 	}

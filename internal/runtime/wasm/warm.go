@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/memory/image/memfile"
 	"github.com/forktree/forktree/internal/memory/snapshot"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/reads"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -203,8 +204,8 @@ func (w *warmup) capture(in *instance, deadline time.Time) error {
 }
 
 // runSample is for an instance that has no other request.
-func (in *instance) runSample(deadline time.Time) ([]byte, error) {
-	r, err := in.run(context.Background(), nil, in.fn.SampleRequest(), 0, time.Until(deadline))
+func (in *instance) runSample(ctx context.Context, deadline time.Time) ([]byte, error) {
+	r, err := in.run(ctx, nil, in.fn.SampleRequest(), 0, time.Until(deadline))
 	if err != nil {
 		return nil, err
 	}
@@ -218,32 +219,39 @@ func (in *instance) runSample(deadline time.Time) ([]byte, error) {
 	return in.gather(answer, deadline, true)
 }
 
-func (in *instance) sample(deadline time.Time) (abi.Response, error) {
-	answer, err := in.runSample(deadline)
+// sample gives any further try as long as the first had.
+func (in *instance) sample(deadline time.Time) (abi.Response, *calls.Failure, error) {
+	limit := time.Until(deadline)
+	answer, call, err := calls.SendSample(context.Background(), func(ctx context.Context) ([]byte, error) {
+		return in.runSample(ctx, time.Now().Add(limit))
+	})
 	if err != nil {
-		return abi.Response{}, err
+		return abi.Response{}, nil, err
 	}
 	if len(answer) == 0 {
-		return abi.Response{}, errors.New("the sample request got no response")
+		return abi.Response{}, nil, call.Explain(errors.New("the sample request got no response"))
 	}
 	response, err := abi.ParseResponse(answer)
 	if err != nil {
-		return abi.Response{}, fmt.Errorf("the answer to the sample request is a %w; see docs/guest-interface.md", err)
+		return abi.Response{}, nil, fmt.Errorf("the answer to the sample request is a %w; see docs/guest-interface.md", err)
 	}
-	return response, nil
+	return response, call, nil
 }
 
 func (in *instance) checkSample(deadline time.Time) error {
-	response, err := in.sample(deadline)
+	response, call, err := in.sample(deadline)
 	if response.Status >= http.StatusInternalServerError {
-		return in.sampleError(response)
+		return in.sampleError(response, call)
 	}
 	return err
 }
 
-func (in *instance) sampleError(response abi.Response) error {
-	return fmt.Errorf("the sample request got status %d (%.200q); fix the function, or sample in the manifest",
-		response.Status, in.output.Redact(string(response.Body)))
+func (in *instance) sampleError(response abi.Response, call *calls.Failure) error {
+	err := fmt.Errorf("the sample request got status %d (%.200q)", response.Status, in.output.Redact(string(response.Body)))
+	if call.Passing() {
+		return call.Explain(err)
+	}
+	return fmt.Errorf("%w; fix the function, or sample in the manifest", call.Explain(err))
 }
 
 // contents takes the file that has linear memory, if there is any, and the module.

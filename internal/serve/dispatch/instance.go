@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/calls"
 	"github.com/forktree/forktree/internal/sys/poll"
 	"github.com/forktree/forktree/internal/telemetry/event"
 )
@@ -307,16 +308,19 @@ func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, 
 		if poll.Closed(whole) {
 			tries++
 		}
-		began := time.Now()
-		response, err := process.Invoke(ctx, nil, fn.SampleRequest())
+		var began time.Time
+		response, call, err := calls.SendSample(ctx, func(ctx context.Context) ([]byte, error) {
+			began = time.Now()
+			return process.Invoke(ctx, nil, fn.SampleRequest())
+		})
 		if err != nil {
 			return 0, fmt.Errorf("the sample request failed: %w", err)
 		}
 		took := time.Since(began)
 		// A pool may spend a request on finding each of its connections dead.
 		if answer, _ := abi.ParseResponse(response); answer.Status >= http.StatusInternalServerError {
-			if failures++; failures == instances.SampleTries {
-				return 0, fmt.Errorf("the sample request was answered with %d", answer.Status)
+			if failures++; failures == instances.SampleTries || call.Passing() { // which has had its tries
+				return 0, call.Explain(fmt.Errorf("the sample request was answered with %d", answer.Status))
 			}
 			if fn.Runtime == manifest.RuntimeProcess { // which may be shedding load, or about to reconnect
 				poll.Sleep(ctx, time.Duration(failures-1)*samplePause)

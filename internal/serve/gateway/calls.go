@@ -134,6 +134,13 @@ func (x *Exchange) judgeCall(answer dispatch.Answer, trouble *problem) *problem 
 	return callOutOfTime
 }
 
+// noteFailedCall takes any request's status, before its answer is sent.
+func (x *Exchange) noteFailedCall(status int, code, detail string) {
+	if x.from != nil && status >= http.StatusBadRequest {
+		x.from.Caller.Failed(x.from.Callee, status, code, detail)
+	}
+}
+
 // parentSpan returns the request's own traceparent, or else that of the request that made the call.
 func (x *Exchange) parentSpan() []byte {
 	own := x.request.Header.Peek(tracing.Header)

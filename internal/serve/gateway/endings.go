@@ -123,6 +123,7 @@ func (g *Gateway) turnAway(x *Exchange, f *Function, p *problem, id abi.Field) {
 
 // logProblem takes a nil f for a request that has reached no function.
 func (g *Gateway) logProblem(x *Exchange, f *Function, answer dispatch.Answer, p *problem) {
+	x.noteFailedCall(p.status, p.code, p.detail)
 	class := requestlog.Refused
 	switch {
 	case p == mayEnter:

@@ -137,6 +137,7 @@ func (f *Function) passOn(x *Exchange, uri string, id abi.Field, answer dispatch
 		}
 		return f.passOn(x, uri, id, whole)
 	}
+	x.noteFailedCall(head.Status, "", "")
 	f.bind(x, &head, answer)
 	x.welcome(head)
 	if answer.Body != nil {
