@@ -136,6 +136,7 @@ Read these first, in this order.
 - [large-sites](large-sites.md): a start without all dialling all, and reads of the whole fleet
 - [priority](priority.md): one pass that allots room, memory and cores
 - [calls](calls.md): what a call carries, and how the node knows whose it is
+- [samples-whose-calls-fail](samples-whose-calls-fail.md): a callee that is out of reach for a moment fails no deploy
 - [fan-out](fan-out.md): scaling and routing a chain of calls
 - [lost-site](lost-site.md): keeping rights and instances where they survive
 - [handing-over](handing-over.md): the busiest site gives up rights before it is lost

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -41,15 +42,21 @@ func TestDeployOutlastsACallThatTheClusterFails(t *testing.T) {
 }
 
 func TestSampleThatFailsByItsOwnCallFailsTheDeployAtOnceAndNamesTheCall(t *testing.T) {
-	inBothRuntimes(t, []int{1}, func(t *testing.T, s *shop) {
+	inBothRuntimes(t, []int{2}, func(t *testing.T, s *shop) {
 		var samples atomic.Int32
 		s.paths.HandleFunc("/count", func(http.ResponseWriter, *http.Request) { samples.Add(1) })
-		checkout := s.function("checkout", "absent")
-		checkout.Clone.Mode, checkout.Clone.WarmupHosts = manifest.CloneOn, append([]string{"absent"}, checkout.AllowHosts...)
-		checkout.Sample.Path = "/?to=absent&first=" + url.QueryEscape(s.host.URL+"/count")
-		err := s.tryDeploy(checkout)
-		if err == nil || !strings.Contains(err.Error(), "its call to absent got 404 unknown_function") || samples.Load() != 1 {
-			t.Errorf("after %d samples the deploy ended with %v", samples.Load(), err)
+		s.deploy(s.function("pricing", "absent"))
+		checkout := s.function("checkout", "absent", "pricing")
+		checkout.Clone.Mode, checkout.Clone.WarmupHosts = manifest.CloneOn, slices.Concat(checkout.Calls, checkout.AllowHosts)
+		for to, want := range map[string]string{
+			"absent":         "its call to absent got 404 unknown_function",
+			"pricing,absent": "its call to pricing got 500 from that function itself",
+		} {
+			checkout.Sample.Path = "/?copy=Forktree-Sample&to=" + to + "&first=" + url.QueryEscape(s.host.URL+"/count")
+			err := s.tryDeploy(checkout)
+			if sent := samples.Swap(0); err == nil || !strings.Contains(err.Error(), want) || sent != 1 {
+				t.Errorf("after %d samples to %s the deploy ended with %v", sent, to, err)
+			}
 		}
 	})
 }
