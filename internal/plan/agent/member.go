@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
@@ -86,7 +87,9 @@ func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Order
 		return
 	}
 	m.plannerStamp, m.sitesHeldUp = orders.HoldStamp, orders.UsualHeldUp
-	for _, order := range m.ordersToObey(now, from, orders) {
+	toObey := m.ordersToObey(now, from, orders)
+	m.out.Orders = slices.Grow(m.out.Orders, len(toObey))
+	for _, order := range toObey {
 		if order.Routes == nil {
 			continue
 		}
