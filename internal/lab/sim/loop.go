@@ -150,12 +150,14 @@ func (n *node) endTurn(actions agent.Actions) {
 }
 
 // chargeTurn does not make the loop queue behind requests, since the kernel gives its thread a share of the cores.
+// On a machine with less than one, the turn takes that much longer.
 func (n *node) chargeTurn(work time.Duration) {
 	if work == 0 {
 		return
 	}
 	n.compute(n.machine, work, 0)
-	n.busyUntil = n.now + n.hardware.slowed(work) + n.machine.cores.wake
+	cores := n.machine.cores
+	n.busyUntil = n.now + time.Duration(float64(n.hardware.slowed(work))/min(1, cores.count)) + cores.wake
 	if n.Scenario.Score.Contains(n.now - n.zero) {
 		n.planningTime += n.hardware.slowed(work)
 	}
