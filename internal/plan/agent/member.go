@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
@@ -87,9 +86,7 @@ func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Order
 		return
 	}
 	m.plannerStamp, m.sitesHeldUp = orders.HoldStamp, orders.UsualHeldUp
-	toObey := m.ordersToObey(now, from, orders)
-	m.out.Orders = slices.Grow(m.out.Orders, len(toObey))
-	for _, order := range toObey {
+	for _, order := range m.ordersToObey(now, from, orders) {
 		if order.Routes == nil {
 			continue
 		}

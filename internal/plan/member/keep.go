@@ -24,10 +24,10 @@ type keeper struct {
 
 // keeperOf returns the function's keeper. Under a new hold it spares nothing,
 // until a planner says otherwise.
-func (p *Planner) keeperOf(function string, hold plan.Hold) *keeper {
+func (p *Planner) keeperOf(v plan.View, function string) *keeper {
 	k := &p.state(function).keeper
-	if hold.Order != k.holdOrder {
-		*k = keeper{keep: share.Everything, told: share.Everything, holdOrder: hold.Order}
+	if order := v.Hold(function).Order; order != k.holdOrder {
+		*k = keeper{keep: share.Everything, told: share.Everything, holdOrder: order}
 	}
 	return k
 }
@@ -39,8 +39,7 @@ func (p *Planner) Keep(v plan.View, function string) int {
 	if fn == nil {
 		return 0
 	}
-	hold := v.Hold(function)
-	return min(p.keeperOf(function, hold).keep, fn.Floor(hold))
+	return min(p.keeperOf(v, function).keep, fn.Floor(v.Hold(function)))
 }
 
 // WithinMinimum returns an order's allotment, with no cap that would end an instance which is kept
@@ -54,8 +53,8 @@ func (p *Planner) WithinMinimum(v plan.View, order plan.Order) allot.Allotment {
 }
 
 // promise is the keep that will be left when the last order has taken effect.
-func (p *Planner) promise(v plan.View, function string, hold plan.Hold) int {
-	return min(p.Keep(v, function), p.keeperOf(function, hold).told)
+func (p *Planner) promise(v plan.View, function string) int {
+	return min(p.Keep(v, function), p.keeperOf(v, function).told)
 }
 
 // hear takes an order's keep. If the planner cannot tell, the node spares nothing.

@@ -70,14 +70,14 @@ func (p *Planner) Step(v plan.View, seen plan.Observation) Output {
 	report.Functions = make([]plan.NodeReport, len(seen.Functions))
 	busy, surging := false, false
 	for i, local := range seen.Functions {
-		f, hold := p.state(local.Function), v.Hold(local.Function)
+		f := p.state(local.Function)
 		r := plan.NodeReport{
 			Local:     local,
 			Entry:     f.entry.Observe(now, local.Entered),
 			Imported:  f.imported.Observe(now, local.FromOtherSites),
 			Calls:     f.calls.observe(now, local.CallCounts),
-			HoldOrder: hold.Order,
-			Keep:      p.promise(v, local.Function, hold),
+			HoldOrder: v.Hold(local.Function).Order,
+			Keep:      p.promise(v, local.Function),
 			Remaining: p.followCopy(v, f, local),
 		}
 		if now < f.refusedUntil {
@@ -154,7 +154,7 @@ func (p *Planner) Hear(v plan.View, order plan.Order) (changes bool) {
 	f := p.state(order.Function)
 	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Follow != nil && (f.order.Follow == nil || !order.Follow.Feed.SameParents(f.order.Follow.Feed)) ||
 		order.Standby != nil || order.Cache != nil
-	p.keeperOf(order.Function, v.Hold(order.Function)).hear(v.Now, order.Keep)
+	p.keeperOf(v, order.Function).hear(v.Now, order.Keep)
 	if order.Fetch != nil {
 		f.timed = order.Fetch.Timed
 	}

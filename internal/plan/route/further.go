@@ -31,15 +31,15 @@ func (r *Router) Lost(now time.Duration) bool { return now < r.search.lostUntil 
 func (r *Router) widen(now time.Duration, t *Table, connect func(node string)) *Table {
 	s := &r.search
 	answers := func(site Site) bool { return r.firstUsable(site, r.rank*entrances) != "" }
-	answering, enough := 0, min(2, len(t.Sites))
+	answering := 0
 	for _, site := range t.Sites {
-		if answering < enough && answers(site) {
+		if answers(site) {
 			answering++
 		}
 	}
 	// The last that answers may cease to be among the nearest at any moment, and must then be at hand.
 	switch {
-	case answering >= enough:
+	case answering >= min(2, len(t.Sites)):
 		s.short = false
 	case !s.short:
 		s.short, s.shortSince = true, now
