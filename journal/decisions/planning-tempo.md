@@ -58,9 +58,65 @@ As shipped, a site of 136 took a step from 3,600 to 81,000 requests a second in 
 Those two also have an hour's other changes to routing and rights, so the longer tails are not attributed. `BenchmarkRound` gave 26% of a core for 136 nodes with 16 functions, where it had been 80, and 24% for the lead of 200 sites with 16 at 150 ms, where it had been 48.
 The network adds 7 and 11 points to those.
 
-**`shop-4000` has not been run to its end.** A twentieth of it took 95 s of processor time, and its busiest planner 23% of a core. That was before the fix below, as was
-a try of the whole, which had 14 GB and was still setting up after five minutes. With 200 sites of two nodes, the lead takes 29% at 175 ms, and took 37% at 150 ms as every site's witness.
+A twentieth of `shop-4000` took 95 s of processor time, and its busiest planner 23% of a core. With 200 sites of two nodes, the lead takes 29% at 175 ms, and took 37% at 150 ms as every site's witness.
 Those runs lost 3.0% and 1.8%, on different builds. **What so long a period costs a fleet that lives on spill is not known.**
+
+## 4,000 nodes
+
+`shop-4000` as it stands, on c42c01a0 and its own seed, once. The scored seconds were done after 1,590 s of processor time, and these figures were then read from the running process with a debugger. It was stopped while it waited for its last scale-outs, so there is no report, and its loss is not known.
+
+| | Planning, % of a core |
+|---|---|
+| The lead | 30.0 |
+| The busiest site's planner; the hundredth | 23.3; 21.8 |
+| The median node | 0.5 |
+
+**So no planner takes half a core.** That is the simulator's count of messages and decisions at the prices above, which are also those that the periods are worked out from. It shows that news
+adds little to the budget, and not that the prices are right. The lead is the last node of a site and so plans no site. If it had to, the two would come to 53%.
+Four sites of 20 and 196 of two, with the load and quotas in proportion, gave 29% for 305 s of processor time, and lost 5.8%.
+
+**What gives way is the ledger.** The model lets etcd's leader commit 5,000 transactions a second. Rights moved in 25,011 in the five scored seconds, and from second 3.4 on a gift waited 2.4 to 3.0 s for its turn.
+The smaller fleet made 10,631. The set-up, in which each quota leaves its publisher, made 136,000 parcels and took 13.1 simulated seconds for the smaller fleet's 4.7.
+Nothing bounds the fleet's gifts by what the ledger can take. [One gift for all of a node's functions](planning-messages.md#not-built) saved 12 to 30% at smaller sizes, and would be the first thing to try again.
+
+The simulation had not been stuck. It is long, and its profile is flat:
+
+| | Simulated, s | Processor time, s | Of that |
+|---|---|---|---|
+| Set-up | 13.1 | 515 | Nodes' turns 88%: planners' steps 27, obeying orders 24, reading messages 16, observing 11 |
+| The load | 6 | 1,070 | From second 2.4 to 4.2: nodes' turns 37%, requests 38%, copies about 10% |
+
+It held 13 GB, which is five times what was live. Two fifths of that were the streams' tables of names, since the set-up's holds name 3,000 nodes and go whole to every node.
+
+A tenth of the set-up was a router asking whether every site of a new table answers, where it needs to know of two. "plan: a node does less for each order that it hears" stopped there, and saved some allocations and look-ups.
+On six seeds the reports were the same to the byte, and so was the processor time within its noise: with 200 sites, 52.1, 57.8 and 49.3 s before and 54.7, 52.1 and 53.6 after. The tenth is probably cache misses,
+which the next look at the same peers then takes. "plan: take back the savings for each order, which gained nothing" removed it.
+
+## 136 nodes again
+
+`BenchmarkLargeSite` gave 14.5% when steady and 14.7% while each request wakes its node, and then 18.1% and 24.5% with the savings that were taken back. **Neither run counts.** The twelve cores were full of other work, a buyer's p99 was 50 to 95 ms, and
+[nodes that are late plan less often](starved-fleet.md). The planner also sent twice the bytes of the run above, so it was not doing the same work. The figure stays 26% and 37%.
+
+Cheaper decisions would not close that gap. Replayed alone, that planner's steady second is 1,359 messages and 680 decisions, and its agent and codec take 1.7% of a core. In the second run's profile, of only 91 samples,
+the planning loop was a third of the process, system calls a quarter, the scheduler an eighth and the voter's relay a tenth. What is left to try is fewer messages, or a planner that is no voter.
+
+## A starved planner
+
+Planners are chosen by name, however slow their machines. In [one run at full size](../measurements/full-size-0.4.md) a whole site's answers were late, and its planner was a suspect.
+The simulator could not have shown that: it let a node with a twentieth of a core plan for 18% of one. A turn now takes as much longer as the machine has less than a core. That still gives planning all of the ration.
+
+Sites of 136 and 24 took `full/sale-800`'s ramp to 180,000 requests a second, with standby copies, and 85% entered at the first. One node was starved before the ramp. Seeds 7811 to 7813:
+
+| Starved | Cores | Lost, % | p99, ms | Lost before the model's fix, % |
+|---|---|---|---|---|
+| None | | 0, 0, 0 | 8.2, 8.2, 8.3 | the same model |
+| Any node | 0.05 | 0.002, 0, 0.014 | 8.4, 8.3, 8.6 | the same |
+| The planner | 0.25 | 0, 0, 0 | 8.7, 8.5, 8.7 | the same |
+| | 0.1 | 0.023, 0.024, 0.026 | 14.6, 14.1, 13.4 | |
+| | 0.05 | 0.026, 0.027, 0.039 | 12.3, 13.2, 13.4 | 0.021, 0.020, 0.026 |
+
+So a starved planner costs its site about 5 ms at the p99 and 0.03% of its buyers, which does not explain answers after 250 ms all over a site. The succession stays as it is.
+Not tried: a host that stalls for hundreds of milliseconds at a time, a sale that needs copies, and many functions.
 
 ## Found on the way
 
