@@ -59,11 +59,12 @@ Those two also have an hour's other changes to routing and rights, so the longer
 The network adds 7 and 11 points to those.
 
 A twentieth of `shop-4000` took 95 s of processor time, and its busiest planner 23% of a core. With 200 sites of two nodes, the lead takes 29% at 175 ms, and took 37% at 150 ms as every site's witness.
-Those runs lost 3.0% and 1.8%, on different builds. **What so long a period costs a fleet that lives on spill is not known.**
+Those runs lost 3.0% and 1.8%, on different builds. What so long a period costs was not measured by itself.
 
 ## 4,000 nodes
 
-`shop-4000` as it stands, on c42c01a0 and its own seed, once. The scored seconds were done after 1,590 s of processor time, and these figures were then read from the running process with a debugger. It was stopped while it waited for its last scale-outs, so there is no report, and its loss is not known.
+`shop-4000` as it stands, on c42c01a0 and its own seed, once. It took about 2,100 s of processor time and 14 GB. It lost 0.081% of all buyers and 0.57% of checkouts, whose p99 was 229 ms.
+Two of 21,315 scale-outs failed, and every promise was kept. The report names only the busiest node and the median; the middle row was read from the process with a debugger.
 
 | | Planning, % of a core |
 |---|---|
@@ -73,9 +74,9 @@ Those runs lost 3.0% and 1.8%, on different builds. **What so long a period cost
 
 **So no planner takes half a core.** That is the simulator's count of messages and decisions at the prices above, which are also those that the periods are worked out from. It shows that news
 adds little to the budget, and not that the prices are right. The lead is the last node of a site and so plans no site. If it had to, the two would come to 53%.
-Four sites of 20 and 196 of two, with the load and quotas in proportion, gave 29% for 305 s of processor time, and lost 5.8%.
+Four sites of 20 and 196 of two, with the load and quotas in proportion, gave 29% for 305 s of processor time, but lost 5.8%: it stands in for the planners' cost alone.
 
-**What gives way is the ledger.** The model lets etcd's leader commit 5,000 transactions a second. Rights moved in 25,011 in the five scored seconds, and from second 3.4 on a gift waited 2.4 to 3.0 s for its turn.
+**The ledger is full, though little is lost by it here.** The model lets etcd's leader commit 5,000 transactions a second. Rights moved in 25,011 in the five scored seconds, and from second 3.4 on a gift waited 2.4 to 3.0 s for its turn.
 The smaller fleet made 10,631. The set-up, in which each quota leaves its publisher, made 136,000 parcels and took 13.1 simulated seconds for the smaller fleet's 4.7.
 Nothing bounds the fleet's gifts by what the ledger can take. [One gift for all of a node's functions](planning-messages.md#not-built) saved 12 to 30% at smaller sizes, and would be the first thing to try again.
 
@@ -85,8 +86,9 @@ The simulation had not been stuck. It is long, and its profile is flat:
 |---|---|---|---|
 | Set-up | 13.1 | 515 | Nodes' turns 88%: planners' steps 27, obeying orders 24, reading messages 16, observing 11 |
 | The load | 6 | 1,070 | From second 2.4 to 4.2: nodes' turns 37%, requests 38%, copies about 10% |
+| Until the last scale-out has ended | 6 or more | About 500 | |
 
-It held 13 GB, which is five times what was live. Two fifths of that were the streams' tables of names, since the set-up's holds name 3,000 nodes and go whole to every node.
+Early in the set-up 2.4 GB were live, and the collector lets that grow fivefold. Two fifths of that were the streams' tables of names, since the set-up's holds name 3,000 nodes and go whole to every node.
 
 A tenth of the set-up was a router asking whether every site of a new table answers, where it needs to know of two. "plan: a node does less for each order that it hears" stopped there, and saved some allocations and look-ups.
 On six seeds the reports were the same to the byte, and so was the processor time within its noise: with 200 sites, 52.1, 57.8 and 49.3 s before and 54.7, 52.1 and 53.6 after. The tenth is probably cache misses,
