@@ -2,7 +2,7 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
-- [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls
+- [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, and again with the waiting room, affinity and backups
 - [hard-cases-0.4](hard-cases-0.4.md): starved nodes, a silent site and browsers, on an idle machine
 - [full-size-0.4](full-size-0.4.md): where the time goes on 200 machines, with weights and scarce rights: the sale, a lost site and the shop
 - [shop-32-on-machines-0.4](shop-32-on-machines-0.4.md): the shop and a lost site on 32 machines

@@ -30,3 +30,64 @@ In `fence`, a frozen node and a killed one were both powered off after 3.4 s, an
 - **The new rules themselves.** No scenario aims at saturation, weights, an instance that answers only 5xx, or the rights that the busiest site gives
   up. These clusters are too small for planning's periods to grow.
 - **The other scenarios,** among them `churn`, `skew`, `grey`, `shop-drains` and `expiry`, for lack of time.
+
+## After the waiting room, affinity and backups
+
+Another model that wrote none of the changes since dec84c24 gave a copy of the checker four more scenarios. One cluster ran at a time, on a
+busy machine. Each seed was new and ran once, and these are all the runs.
+
+- **`queue`** has six nodes, and buyers who keep cookies, obey `Retry-After` and make three steps, each at any gateway. A Go function and a Python server
+  have `waiting_room` and `affinity`, and get about twice the buyers that they can serve. A third function is split evenly. A site is killed, then the lead;
+  then come a cut, a frozen node and killed instances. A backup is taken every 5 s beside releases, and the last that met a fault is restored on empty disks.
+- **`queue-storm`** is the same with the random faults of `faults`.
+- **`ahead`** keeps 50 clients on two Go instances of each of two functions, with one and three lanes. An instance is killed or frozen each second, beside
+  deploys and failing nodes.
+- **`shares`** splits functions evenly under a light load, and kills a node after 25 s.
+
+| Commit | Scenario | Seed | Cores | Requests | Faults | Verdict |
+|---|---|---|---|---|---|---|
+| 90c46d82 | `churn` | 16301 | 10 | 26,789 | 24 | Held |
+| 90c46d82 | `queue` | 16303 | 10 | 76,178 | 12 | **Order broken** for 21 buyers, 2 after tracing; 7 changes of revision, all allowed |
+| 90c46d82 | `ahead` | 16304 | 10 | 103,824 | 64 | Held |
+| 90c46d82 | `faults`, with fencing | 16302 | 10 | 54,340 | 34 | Held |
+| 0d2c6cec | `queue-storm`, with fencing | 16306 | 10 | 96,419 | 31 | **Order broken** for 18 buyers |
+| 0d2c6cec, printing its followers | `ahead` | 16307 | 2 | 50,397 | 49 | Held |
+| 0d2c6cec | `shares` | 16310 | 2 | 4,136 | 1 | **5 buyers lost their instance**, 5 s into a split |
+| 2627d40e | `orphans` | 16308 | 2 | 2,403 | 9 | Held |
+| 2627d40e | `stored` | 16309 | 2 | 7,874 | 4 | Held |
+| c03f4e22 | `shares`, one function with no affinity | 16311 | 2 | 1,534 | 1 | Held |
+| 79a400b3 | The same | 16313 | 2 | 1,521 | 1 | Held |
+| dec84c24 | The same | 16314 | 2 | 1,392 | 1 | Held |
+
+The judge caught every record that was spoilt to test it, but none of those tests the new rules below.
+
+| Promise | How it was judged | Result |
+|---|---|---|
+| One right answer or an explicit error, at most one run, the quota | As ever, with the room's 10 s added to the bound | Held in every run |
+| Nobody loses a place | Each answer that says to wait leaves the cookie's buyer and number as they were; every buyer finishes | Held: 138,385 answers, 7,678 buyers |
+| A buyer who is in stays in | No later request is told to wait, or refused before `timeout` | Held: 15,491 requests. In the storm 43 were refused after the whole hold |
+| Order, but for a few seconds | Nobody is still told to wait after 5 s' worth of the nominal rate, and ten, have passed them | **Broken for 20 of 7,217.** 98.2 to 98.8% of pairs were in order |
+| A buyer keeps an instance | With no fault or release in the last 10 s, and no long wait | Held for 2,178 steps of the queues; see below for `shares` |
+| A buyer keeps a revision | While an instance of it is in reach | Held for 5,471 steps. In 19 more none was in reach |
+| A backup is whole or fails, and restores one moment | The restored split is one that stood during the backup, and every gateway answers rightly | Held: 33 backups, one of which failed as its node was killed; two restores |
+| A request that was handed ahead neither runs twice nor vanishes | The witness's count, and no more failures than the killed instances had lanes | Held for 94 kills. In the second run 35 instances ended with two to eight followers |
+
+### What was found
+
+- **The door is a lottery.** A buyer who is called and finds no instance tries again beside those who are called later, with no better chance. So the
+  delay has a long tail, and faults lengthen it. The unluckiest were turned away about 7 to 15 times, got in about 12 to 24 s late, and were passed by up to 363.
+  The manual said "a few seconds, or under ten places", and now states the tail. **It is not fixed.** Holding an overdue buyer like one who is in would
+  shorten it, but after a restart of all nodes many may be overdue at once, beside buyers with passes. That needs the room's model, and was not built.
+- **A split of a function with as many rights as nodes can give one side nothing.** With a quota of 6 on six nodes and an even split, the older
+  revision got none of 457, 461 and 507 new buyers in 32 s, with or without affinity. With a quota of 24 it got 44%. It got 33% at c03f4e22 and 27% at dec84c24, in one run each.
+  The manual allows less on a node with one right, so the judge does not count it. The likely cause is that standby now fills before the first buyer, so that
+  every node holds the image and has one right, and none gets the second that a split needs. **It is not fixed.** It also left the queues few buyers on the older revision.
+- **A split's start can move bound buyers.** A node had two instances of one revision, and ended one to run the other revision. The manual allows a move at
+  a release, and the judge had not counted a split's first seconds as one.
+- **Copies on links that drop packets report many orphans:** 1,086 in `churn`, nearly all rescued within 0.3 s. Silences of about 200 ms, TCP's least
+  timeout, count as a frozen parent. No answer was wrong. It was not compared with a build that has no spare sources.
+
+**The judge was corrected twice after `queue`,** with the same limits. A buyer whose own request hangs at a frozen gateway cannot ask, so those who get in
+meanwhile do not count; that left 2 of the 21 in the same record. And a change of revision behind a cut, or with no living instance of the first, is what the manual says.
+
+**Not checked:** a server's `refresh` hook, `opens` and the caps, `done`, a room with callees, a restart of all nodes with a queue standing, a flood's early refusals, and the shops.
