@@ -69,7 +69,7 @@ In Go, half of the nodes had the new image 0.3 s after the publish, and the last
 Its 15.4 s were 2.5 at the publisher and 4 at a second node on a slow machine. Then half of the nodes had the image in 0.8 s, but five slow ones took 3 to 5. Those waited 3 s for a spare right,
 and replaced eight clones in 2.5.
 
-**Two mistakes.** The first rule against that wait (6ffe3f2b) missed every start over 100 ms, and so all servers; it was mended after these runs, in ac339fc0, and **has not been timed since.** And the patch back at first
+**Two mistakes.** The first rule against that wait (6ffe3f2b) missed every start over 100 ms, and so all servers; it was mended after these runs, in ac339fc0, and has since been timed only [on one machine](../measurements/copies-on-machines-0.4.md#on-one-quiet-machine-of-32-cores). And the patch back at first
 skipped unshared chunks always. A test of a rollback's bytes then failed once in four, and passed four times after the change back. We infer that mostly empty pages had travelled plain.
 
 ## Not built

@@ -3,6 +3,9 @@
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
 - [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, and again with the waiting room, affinity and backups
+- [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls
+- [full-size-copies-0.4](full-size-copies-0.4.md): the burst, a reprice and the lost site on 200 starved machines
+- [copies-on-machines-0.4](copies-on-machines-0.4.md): bursts, heat, lazy forks, releases and the shop on 32 machines, and verdicts on one
 - [hard-cases-0.4](hard-cases-0.4.md): starved nodes, a silent site and browsers, on an idle machine
 - [full-size-0.4](full-size-0.4.md): where the time goes on 200 machines, with weights and scarce rights: the sale, a lost site and the shop
 - [shop-32-on-machines-0.4](shop-32-on-machines-0.4.md): the shop and a lost site on 32 machines

@@ -60,6 +60,4 @@ The deploy took 20 to 27 s, the first 160 instances 6 to 11 s, and the rest 56 t
 A first run of the shop, seed 75203, failed in its set-up. Two machines had another series of Linux, on which the servers' snapshots do not run, and one starting instance never became ready; we infer that it was pinned there.
 Those two were replaced. Check `uname -r` on every machine first.
 
-## Next questions
-
-Does handing requests ahead carry the lost site at 800 nodes, as it does at 128? Do spare sources end the burst's tail on 200 machines, how soon do 800 idle nodes hold an image, and what does a reprice cost there?
+[Later runs](full-size-copies-0.4.md) have the burst, a reprice and the lost site again.
