@@ -3,7 +3,6 @@
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
 - [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, and again with the waiting room, affinity and backups
-- [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls
 - [full-size-copies-0.4](full-size-copies-0.4.md): the burst, a reprice and the lost site on 200 starved machines
 - [copies-on-machines-0.4](copies-on-machines-0.4.md): bursts, heat, lazy forks, releases and the shop on 32 machines, and verdicts on one
 - [hard-cases-0.4](hard-cases-0.4.md): starved nodes, a silent site and browsers, on an idle machine
