@@ -58,6 +58,7 @@ busy machine. Each seed was new and ran once, and these are all the runs.
 | c03f4e22 | `shares`, one function with no affinity | 16311 | 2 | 1,534 | 1 | Held |
 | 79a400b3 | The same | 16313 | 2 | 1,521 | 1 | Held |
 | dec84c24 | The same | 16314 | 2 | 1,392 | 1 | Held |
+| c03f4e22 | The same, 11 s after the split | 16315 | 2 | 1,426 | 1 | Held |
 
 The judge caught every record that was spoilt to test it, but none of those tests the new rules below.
 
@@ -80,12 +81,12 @@ The judge caught every record that was spoilt to test it, but none of those test
   shorten it, but after a restart of all nodes many may be overdue at once, beside buyers with passes. That needs the room's model, and was not built.
 - **A split of a function with as many rights as nodes can give one side nothing.** With a quota of 6 on six nodes and an even split, the older
   revision got none of 457, 461 and 507 new buyers in 32 s, with or without affinity. With a quota of 24 it got 44%. It got 33% at c03f4e22 and 27% at dec84c24, in one run each.
-  The manual allows less on a node with one right, so the judge does not count it. The likely cause is that standby now fills before the first buyer, so that
-  every node holds the image and has one right, and none gets the second that a split needs. **It is not fixed.** It also left the queues few buyers on the older revision.
+  That looked like a regression, but c03f4e22 too gave it none of 475 when the buyers came 11 s later. So the defect is old, and quicker standby probably only brings it sooner:
+  once every node holds the image, each has one right, and none gets the second that a split needs. The manual allows less on such a node, so the judge does not count it. **It is not fixed.** It also left the queues few buyers on the older revision.
 - **A split's start can move bound buyers.** A node had two instances of one revision, and ended one to run the other revision. The manual allows a move at
   a release, and the judge had not counted a split's first seconds as one.
-- **Copies on links that drop packets report many orphans:** 1,086 in `churn`, nearly all rescued within 0.3 s. Silences of about 200 ms, TCP's least
-  timeout, count as a frozen parent. No answer was wrong. It was not compared with a build that has no spare sources.
+- **Copies on throttled links report many orphans:** 1,086 in `churn`, of which 1,084 were rescued. In the one copy that was traced, silences of about 200 ms, TCP's least
+  timeout, counted as a frozen parent. No answer was wrong. It was not compared with a build that has no spare sources.
 
 **The judge was corrected twice after `queue`,** with the same limits. A buyer whose own request hangs at a frozen gateway cannot ask, so those who get in
 meanwhile do not count; that left 2 of the 21 in the same record. And a change of revision behind a cut, or with no living instance of the first, is what the manual says.
