@@ -32,3 +32,7 @@ the probe's slowest tenth had half of the median's, and the median machine took 
 It hashes and compresses the whole image though 1% has changed, and the second stored copy does so again. Things to try: take the base's sealed chunks where the plain bytes are the same, and have a node that publishes shed its buyers and its planning.
 
 The two last standby copies both took 33.5 s. We looked for a timeout, and found an even tail.
+
+## Again, on other hosts
+
+Sixteen machines showed 1% withheld some twenty minutes later. The same questions, of the lost site and the burst, are asked of 200 fresh ones.
