@@ -62,12 +62,12 @@ func (s *Sizer) Reach(state State) int {
 // Shareable is the lanes that clients' shares are reckoned from, given the instances that the whole site
 // could start. While those can be ready in time, none of this node's lanes need be kept from anybody.
 func (s *Sizer) Shareable(state State, startable int) int {
-	if state.Window > 0 {
-		return state.Window
-	}
 	instances := s.Reach(state)
 	if instances > 0 && !s.startsLate() {
 		instances = max(instances, state.Ready+startable)
+	}
+	if state.Window > 0 { // which may be wider than the instances are
+		return min(state.Window, instances*state.lanes())
 	}
 	return instances * state.lanes()
 }
