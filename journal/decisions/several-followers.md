@@ -54,7 +54,7 @@ and would let a function that computes starve the gateway. They were a few lines
 - The same holds once a request has run for 100 ms. A request's share is checked when it is handed over, so slow ones could pass that check together.
 
 The last was added after `TestOneAddressCannotHideSlowRequestsAmongQuickOnes` had lost 24 of 400 buyers, on crowded cores. A request that was taken back had also been charged its wait, and no longer is.
-We cannot show that either was the cause: the test then passed three times without them, four times with them, and three times with one request ahead.
+Neither was [the cause](../bugs/bug-window-wider-than-the-lanes.md), as we found later: the test then passed three times without them, four times with them, and three times with one request ahead.
 At the attack's onset, three of the first seven lost about 38 buyers, and none of the last three. [It has lost as many before](../bugs/bug-b6-slow-requests-among-quick-ones.md).
 
 With a mean of 5 ms and a slowest 1% of 50, at 92% of what six instances can serve, three seeds lost 4.8, 1.3 and 4.1% for 2.6, 3.1 and 6.8%, on crowded cores. The slowest 1% took 106 to 128 ms for 122 to 141.

@@ -36,3 +36,15 @@ The two last standby copies both took 33.5 s. We looked for a timeout, and found
 ## Again, on other hosts
 
 Sixteen machines showed 1% withheld some twenty minutes later. The same questions, of the lost site and the burst, are asked of 200 fresh ones.
+
+**Those withheld as much,** so a small sample does not foretell a large cluster; perhaps our own load fills the hosts. Both runs were at e4272919, valid, and had no wrong answer.
+
+| | `site-lost-800`, seed 81104 | `burst-200`, seed 81105 |
+|---|---|---|
+| **Lost**; the limit, % | **9.5**; 0.19 | **37.8**; 25.5 |
+| Withheld; idle, % | 22; 34 | 21; 42 |
+| | 3,180 instances were left, and each gave 236 answers a second | Ready in 4.45 s, **1.7 times** the bare copy's 2.61 s; 90% whole in 2.6 times |
+| The last | Eight of the ten worst nodes were in one site, with 52 to 67% withheld | The last ten had 53 to 65% withheld |
+
+Idle nodes held the image after 24, 33 and 36 s. **One more third promise was counted as broken,** again at a generator of the dead site that had 5,400 connections and failed to make 3,300.
+The next step for the lost site is a run of this commit and of 37967446 in turn on the same machines, since no other comparison can tell a gain from the hosts.
