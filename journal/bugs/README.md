@@ -889,3 +889,4 @@ Models found these at a219218a, each testing one part from outside.
 - [J2420](bug-j2420-rollback-untried-while-sessions-are-prepared.md): J2400 remains on a node that has no session left of the older revision
 - [J2500](bug-j2500-one-worker-holds-a-dead-connection.md): a wrong `checked_connections` line passes the deploy, and new clones answer 500
 - [J2501](bug-j2501-node-ends-a-cut-upload.md): a Node.js server in h2c gets `end` for an upload that was cut
+- [A wide window](bug-window-wider-than-the-lanes.md): clients' shares were reckoned from a saturated function's window, and not from its lanes
