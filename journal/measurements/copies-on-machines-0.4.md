@@ -55,5 +55,6 @@ A sixth run, at dace36e6, failed in the checkout's deploy on a callee's 502; [a 
 | `reprice-16` in Node.js, seed 81201: lost %; the two changes in force, s | dec84c24: 64.7; 31, over 18, on a starved host | 0d2c6cec: 0.10; 3.9, 10.8 |
 | The same in Go, seed 81202 | | 0; 2.9, 6.0 |
 | `queue-16`, seed 82001: 200,095 buyers | | 99.998% in order; none refused once in; 95.8% of the capacity used |
+| `onsale-16`, seeds 82010 to 82012, at 8519538d: lost %; a node's µs for a request | No room: 0, 0, 0; 252, 279, 299 | `waiting_room: true`: 0, 0, 0; 254, 288, 304 |
 
 In `queue-16` 4.5% of the buyers had a step that was late or at the dead site, and 3,719 of those 9,036 were at the dead site. In `browsers-16` a node took 650 to 840 µs for a request, and the generator 390 to 440.
