@@ -1,7 +1,7 @@
 # Bugs
 
 A review of 1cf09d3 reproduced those from A to I. Each page says how the bug showed, its cause, its fix and test, what that cost, and what a second reader found.
-Those that are still open are the [known issues](../../README.md#known-issues). [promise-checks](../measurements/promise-checks.md) has the runs of an outside checker.
+Those that are still open are the [known issues](../../docs/known-issues.md). [promise-checks](../measurements/promise-checks.md) has the runs of an outside checker.
 
 ## What is stored
 

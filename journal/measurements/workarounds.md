@@ -1,6 +1,6 @@
 # The known issues' advice, tried
 
-Each [known issue](../../README.md#known-issues) ends with a way to avoid it. That was applied to the program of its expected failure, and run once at about 01da9b9.
+Each [known issue](../../docs/known-issues.md) ends with a way to avoid it. That was applied to the program of its expected failure, and run once at about 01da9b9.
 These experiments were not kept as tests.
 
 ## Advice that was corrected

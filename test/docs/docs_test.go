@@ -57,14 +57,12 @@ var (
 	notInSlug = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-const promises, knownIssues = "docs/promises.md", "README.md#known-issues"
+const promises, knownIssues = "docs/promises.md", "docs/known-issues.md"
 
 // manual leaves out the journal, which is history, and may name what has since been deleted.
-// The README's last section counts as a page of its own.
 func manual(t *testing.T) map[string]string {
 	all := documents(t)
 	maps.DeleteFunc(all, func(name, _ string) bool { return strings.HasPrefix(name, "journal/") })
-	all["README.md"], all[knownIssues], _ = strings.Cut(all["README.md"], "\n## Known issues\n")
 	return all
 }
 
@@ -105,9 +103,6 @@ func TestReadmeIsShortAndLeadsToEveryPage(t *testing.T) {
 	all := manual(t)
 	if words := len(strings.Fields(all["README.md"])); words >= 900 {
 		t.Errorf("the README has %d words", words)
-	}
-	if heading.MatchString(all[knownIssues]) {
-		t.Error("the known issues are not the README's last section")
 	}
 	for name := range all {
 		if strings.HasPrefix(name, "docs/") && !strings.Contains(all["README.md"], "]("+name+")") {
@@ -167,11 +162,11 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 			unlisted[match[1]] = true
 		}
 	}
-	_, table, found := strings.Cut(manual(t)[knownIssues], "|---|---|---|\n")
-	if !found {
-		t.Fatalf("%s has no table", knownIssues)
-	}
-	for row := range strings.Lines(table) {
+	tables := strings.ReplaceAll(manual(t)[knownIssues], "| Id | Symptom | Remedy |\n|---|---|---|\n", "")
+	for row := range strings.Lines(tables) {
+		if !strings.HasPrefix(row, "|") {
+			continue
+		}
 		issue := knownIssue.FindStringSubmatch(strings.TrimSpace(row))
 		if issue == nil || !unlisted[issue[1]] {
 			t.Errorf("this known issue has no expected failure, lacks a column, or is listed twice: %s", row)

@@ -18,7 +18,7 @@ type Bug struct {
 }
 
 // KnownBug marks a test as an expected failure of the bug that has this id
-// in the README's known issues. The test reports the bug's symptom to the
+// in docs/known-issues.md. The test reports the bug's symptom to the
 // result, and everything else to t, so a broken set-up still fails. Whether the
 // bug showed is logged when the test ends.
 func KnownBug(t testing.TB, id string) *Bug {
