@@ -9,7 +9,7 @@ import (
 
 // release is the newest released version in CHANGELOG.md. It is written here because the
 // toolchain knows no version in a source archive, or in a clone without tags.
-const release = "0.3.0"
+const release = "0.4.0"
 
 // String is the running program's version.
 func String() string { return running() }
