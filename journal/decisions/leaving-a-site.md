@@ -43,6 +43,45 @@ A link that carries under about twice the bare traffic still collapses. The bala
 **No promise was shown to break.** The third allows the checkout 11.25 s, and the run waited 5. The checker now counts such silence
 as not checked, which makes the run invalid, and as a breach only after the whole time.
 
+## It came back on starved machines, and handshakes now take turns
+
+[Two later runs](../measurements/full-size-copies-0.4.md) had 26 requests with no answer in 12 s. Their summaries show whose silence that was. Of the dead site's 34 machines, one and then
+three had over 5,000 connections at each generator, and their hosts withheld 56 to 70% of their time. The tunnel runs on those cores. Every timeout of both runs, 42 and 1, came from two of these machines, and
+none from the other 199 of either run, whose buyers used the same nodes. A node leaves connections in its accept queue only once its budget is full, and would then have kept those others waiting too.
+
+The trial above, rebuilt, shows the same with no node of the product. The home lives for the first quarter of a second, and the mocks always answer in 30 ms. Old and new ran in turn, three times each, with the same 5,752 buyers, on eight quiet cores.
+
+| Packets a second | | Most connections | Silent for 12 s | Never sent | Answered in 250 ms | Packets, thousands |
+|---|---|---|---|---|---|---|
+| No limit | Before | 446 to 645 | 0 | 0 | 5,593 to 5,695 | 18 to 20 |
+| | After | 369 to 764 | 0 | 0 | 5,596 to 5,672 | 17 to 18 |
+| 5,000 | Before | 2,040 to 3,453 | 0 | 0 | 261 to 660 | 35 to 49 |
+| | After | 759 to 1,050 | 0 | 0 | 3,006 to 4,253 | 20 to 23 |
+| 3,000 | Before | 6,319 to 6,502 | **30 to 136** | 1,700 to 1,862 | 262 to 272 | 74 to 79 |
+| | After | 965 to 1,041 | **0** | 421 to 460 | 270 to 276 | 25 to 26 |
+| 2,000 | Before | 4,663 to 5,227 | **49 to 132** | 2,895 to 3,060 | 269 to 273 | 62 to 63 |
+| | After | 775 to 844 | **0** | 2,122 to 2,381 | 268 to 278 | 19 to 20 |
+
+Each node could have 128 connections opening, and once the 32 seemed silent the generator tried the other 632. Now all other sites together may have 64 opening, or a quarter of the home's pool if that is more.
+A buyer who waits for one is timed from when it was due, and is not excused as the generator's lag. **This mends the lab, and makes the product no better.** A starved machine's buyers are still lost.
+
+The other bounds ran once each at 3,000 packets, on crowded cores, and were not committed:
+
+| Bound | Most connections; silent; slowest 1% | |
+|---|---|---|
+| None | 6,474; 63; 12.8 s | |
+| Stay with the 32 when they are silent | 6,303; 24; 12.5 s | No cure |
+| 18 open to each node, as HAProxy's `maxconn` | 2,714; 0; 6.5 s | A slow node would slow its own load, and so make the scenario lighter |
+| The two together | 691; 0; 3.9 s | The same, and a frozen refuge would never be left |
+| 600 open in all | 789; 0; 5.5 s | Lighter likewise |
+| 256 opening in all | 1,225; 0; 6.3 s | |
+| 64 opening in all, with health checks counted | 486; 0; 1.7 s | Checks of a site with no power would take all the turns, so the chosen one leaves them out |
+
+The kernel completes a handshake however slow the node is, so the chosen bound shields no node. Its price: if the refuge also drops packets, its handshakes hold the turns for up to 2 s.
+
+A silent request's record, and the checker's message, now say whether it was written, acknowledged or partly answered, and how many packets its connection resent. In the old runs above, 33 to 71% of the
+silent requests had not been acknowledged. The others had been, by servers that answer everything, so **an acknowledged request may still be the link's loss.** The checker excuses neither kind.
+
 ## A site cost 200 ms, and not 100
 
 On 32 machines, requests at dead nodes were 210 to 220 ms of the dead site's traffic, even for functions of 3 ms. A killed node's sockets close

@@ -28,6 +28,7 @@ type Attempt struct {
 	Node        string // where it entered
 	Sent, Ended time.Time
 	Outcome     Outcome
+	Detail      string // of silence: how far the request got
 
 	Status                        int
 	RequestID, Instance, Snapshot string // the Forktree- headers
@@ -154,7 +155,7 @@ func (t *traffic) addUnanswered(a Attempt) {
 	key := Unanswered{Node: a.Node, Outcome: a.Outcome, Sent: a.Sent.Truncate(unansweredGrain), Ended: a.Ended.Truncate(unansweredGrain)}
 	group, seen := t.unanswered[key]
 	if !seen {
-		group = Unanswered{Node: a.Node, Outcome: a.Outcome, Sent: a.Sent, Ended: a.Ended}
+		group = Unanswered{Node: a.Node, Outcome: a.Outcome, Sent: a.Sent, Ended: a.Ended, Detail: a.Detail}
 	}
 	if a.Sent.Before(group.Sent) {
 		group.Sent = a.Sent

@@ -140,6 +140,7 @@ type Unanswered struct {
 	Outcome     Outcome
 	Requests    int
 	Sent, Ended time.Time // the earliest and the latest
+	Detail      string    `json:",omitempty"` // of one of them
 }
 
 // merge joins the histories of several machines.

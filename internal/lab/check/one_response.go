@@ -14,8 +14,12 @@ func judgeResponses(h *History, v *Verdict) {
 		case u.Outcome == Silent && u.Ended.Sub(u.Sent) < h.Config.AnswerWithin:
 			givenUpEarly += u.Requests
 		default:
-			v.add(OneResponse, u.Requests, "%d requests sent to %s at %s ended in %s at %s, which no kill or pause of that node explains",
-				u.Requests, u.Node, clock(u.Sent), u.Outcome, clock(u.Ended))
+			detail := ""
+			if u.Detail != "" {
+				detail = " (" + u.Detail + ")"
+			}
+			v.add(OneResponse, u.Requests, "%d requests sent to %s at %s ended in %s at %s, which no kill or pause of that node explains%s",
+				u.Requests, u.Node, clock(u.Sent), u.Outcome, clock(u.Ended), detail)
 		}
 	}
 	if givenUpEarly > 0 {

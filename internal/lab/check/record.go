@@ -38,7 +38,7 @@ func attemptOf(start time.Time, r load.Record) Attempt {
 	case load.Broken:
 		a.Outcome = Broken
 	case load.TimedOut:
-		a.Outcome = Silent
+		a.Outcome, a.Detail = Silent, r.Why
 	case load.Unseen:
 		a.Outcome = Unseen
 	default:

@@ -240,7 +240,16 @@ func (g *generator) noticeSilence(n *node, now time.Duration) {
 // listener's backlog: a dropped SYN costs a second.
 const maxOpening = 128
 
-func (g *generator) needsConnection(n *node) bool { return n.opening < min(len(n.queue), maxOpening) }
+// All other sites together may have a quarter of the home's pool opening, or leastAbroad. The rest of the buyers wait their turn, so a link
+// that is slow gets fewer handshakes and not more. Open connections are not bounded, since a slow node could then slow its load.
+// See journal/decisions/leaving-a-site.md.
+const leastAbroad = 64
+
+func (g *generator) isAbroad(n *node) bool { return g.home != nil && n.site != g.home.site }
+
+func (g *generator) needsConnection(n *node) bool {
+	return n.opening < min(len(n.queue), maxOpening) && (!g.isAbroad(n) || g.openingAbroad < max(leastAbroad, g.home.want/4))
+}
 
 func (g *generator) avoided() (count int) {
 	for _, n := range g.fleet.nodes {

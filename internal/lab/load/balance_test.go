@@ -79,3 +79,34 @@ func TestHealthChecksOfALostSiteTakeTurns(t *testing.T) {
 		t.Errorf("there were %d in a second, want up to %d", checks, most)
 	}
 }
+
+func TestFewConnectionsOpenAtOnceToOtherSitesAndNoBuyerIsDropped(t *testing.T) {
+	const buyers = 1000
+	g := stillGenerator(t, 0)
+	for _, n := range g.sites[0].nodes {
+		n.health, n.nextProbe = refusing, never
+	}
+	for range buyers {
+		g.route(&buyer{})
+	}
+	for _, n := range g.refuge.nodes {
+		g.avoid(n, silent)
+	}
+	queued := 0
+	for _, n := range g.nodes {
+		queued += len(n.queue)
+	}
+	if g.open != leastAbroad || queued != buyers {
+		t.Fatalf("it opened %d, and %d of %d buyers wait", g.open, queued, buyers)
+	}
+	for _, c := range g.conns {
+		g.close(c)
+	}
+	for _, n := range g.nodes {
+		n.nextProbe = never
+		g.tend(n, 0, 0, 0)
+	}
+	if g.open != leastAbroad {
+		t.Errorf("once those had ended, it opened %d", g.open)
+	}
+}

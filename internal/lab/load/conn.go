@@ -43,6 +43,9 @@ func (g *generator) enter(c *conn, state connState, probe bool) {
 		if c.state == opening {
 			n.opening += by
 		}
+		if c.state == opening && !c.probe && g.isAbroad(n) {
+			g.openingAbroad += by
+		}
 		if c.state == opening || c.state == waiting {
 			n.owed += by
 		}
@@ -268,7 +271,9 @@ var (
 // sending, however late that was, since its silence counts as a broken promise.
 func (g *generator) expire(now time.Duration) {
 	for _, c := range g.conns {
-		if c.buyer != nil && now >= c.buyer.sent+g.job.Patience || c.buyer == nil && c.state != idle && now-c.since >= probePatience {
+		if c.buyer != nil && now >= c.buyer.sent+g.job.Patience {
+			g.abandon(c, TimedOut, c.silence(len(c.unsent) == 0, len(c.received) > 0))
+		} else if c.buyer == nil && c.state != idle && now-c.since >= probePatience {
 			g.abandon(c, TimedOut, errNoAnswer)
 		}
 	}

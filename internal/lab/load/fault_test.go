@@ -91,7 +91,13 @@ func TestEachEndingIsRecordedAsItWas(t *testing.T) {
 		},
 		"dropped": {
 			func(w writer, _ []byte) { raw(w, true) },
-			"unanswered", func(r load.Record) bool { return r.Done-r.Due >= 3*time.Second },
+			"unanswered", func(r load.Record) bool {
+				return r.Done-r.Due >= 3*time.Second && strings.Contains(r.Why, "acknowledged it and no answer began")
+			},
+		},
+		"stalled": {
+			func(w writer, answer []byte) { raw(w, true, ok(answer)[:100]) },
+			"unanswered", func(r load.Record) bool { return strings.Contains(r.Why, "its answer began") },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

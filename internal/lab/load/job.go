@@ -9,7 +9,8 @@
 //
 // A buyer who waits for a connection has at most two opening for it, and idle ones
 // are closed to make room. So descriptors run short only when half as many buyers
-// are unanswered at once, and that then counts as the generator's own lag.
+// are unanswered at once, and that then counts as the generator's own lag. Buyers who
+// leave their home's site take turns to open connections, and that wait is the buyer's.
 //
 // A generator shares its machine with the system it measures, so it is one
 // thread around epoll, with its own small HTTP/1.1 client. Browsers are in that

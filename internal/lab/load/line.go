@@ -185,7 +185,8 @@ func (g *generator) expireLine(l *line, now time.Duration) {
 		err = errNoAnswer
 	}
 	for err == nil && len(l.streams) > 0 && now-l.streams[0].buyer.sent >= g.job.Patience {
-		err = g.cancelStream(l, l.streams[0], errNoAnswer)
+		s := l.streams[0]
+		err = g.cancelStream(l, s, l.socket.silence(len(l.unsent)+len(s.unsent) == 0, s.status != 0))
 	}
 	g.settleLine(l, err)
 }

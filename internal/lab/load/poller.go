@@ -154,4 +154,22 @@ func (s socket) read(buf []byte) ([]byte, error) {
 	}
 }
 
+// silence says how far an unanswered request got, as the kernel saw it.
+func (s socket) silence(written, answerBegan bool) error {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoAnswer, err)
+	}
+	got := "the node's machine acknowledged it and no answer began"
+	switch {
+	case answerBegan:
+		got = "its answer began"
+	case !written:
+		got = "it was written only in part"
+	case info.Unacked > 0 || info.Notsent_bytes > 0:
+		got = "it was written and the node's machine did not acknowledge it"
+	}
+	return fmt.Errorf("%w: %s, on a connection that had resent %d packets", errNoAnswer, got, info.Total_retrans)
+}
+
 func (s socket) close() { unix.Close(s.fd) }

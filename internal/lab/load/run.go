@@ -67,6 +67,7 @@ type generator struct {
 	poller        *poller
 	conns         map[int32]*conn
 	open          int
+	openingAbroad int    // for buyers
 	in, out, body []byte // scratch space
 	refill        int
 
