@@ -78,6 +78,9 @@ func (b *Basis) index(ctx context.Context, d *Depot, former Former) (giveBack fu
 	if unpacked, giveBack, b.err = d.borrow(patient, former.Manifest, former.Stored, false); b.err != nil {
 		return func() {}
 	}
+	donor := d.donorOf(unpacked)
+	context.AfterFunc(ctx, donor.Close)
+	b.spool.DrawOn(donor)
 	b.base, b.err = snapshot.NewBase(ctx, unpacked)
 	return giveBack
 }
@@ -89,4 +92,20 @@ func (b *Basis) await(ctx context.Context) (*snapshot.Base, error) {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+}
+
+// donorOf offers a snapshot's stored copy, or else its cached one. Damage that shows in either condemns it.
+func (d *Depot) donorOf(u *snapshot.Unpacked) *snapshot.Donor {
+	id := u.Manifest.ID()
+	return snapshot.NewDonor(u, func() (*snapshot.File, func(error)) {
+		if c := d.copyOf(id); c != nil {
+			file, _ := d.openCopy(c)
+			return file, func(err error) { file.Close(); d.condemn(c, err) }
+		}
+		file, err := d.cache.Open(id)
+		if err != nil {
+			return nil, nil
+		}
+		return file.File, func(err error) { file.Close(); file.Condemn(err) }
+	})
 }

@@ -216,6 +216,10 @@ func (d *Depot) applyPatch(ctx context.Context, s *shortcut, patch *image.Image,
 		supply.Base = base
 		supply.Add(base, allOf(base.Manifest))
 	}
+	if _, stored := sink.(*snapshot.Writer); stored && supply.Base != nil {
+		supply.Donor = d.donorOf(supply.Base)
+		defer supply.Donor.Close()
+	}
 	list, deltas := patch.Readers(ctx)
 	return snapshot.ApplyPatch(ctx, list, deltas, supply, m, sink.Add)
 }

@@ -26,10 +26,10 @@ const (
 
 type head [headSize]byte
 
-func newHead(index int, c codec, packed, plain []byte) (h head) {
+func newHead(index int, c codec, packed []byte, contents digest) (h head) {
 	binary.BigEndian.PutUint32(h[:], uint32(index))
 	h[codecAt] = byte(c)
-	*(*digest)(h[packedHashAt:]), *(*digest)(h[plainHashAt:]) = hash(packed), hash(plain)
+	*(*digest)(h[packedHashAt:]), *(*digest)(h[plainHashAt:]) = hash(packed), contents
 	return h
 }
 

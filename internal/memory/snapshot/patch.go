@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/memory/delta"
 )
@@ -63,6 +64,7 @@ type Range struct{ First, End int }
 // A Supply is what a patch may draw on. The zero value is empty.
 type Supply struct {
 	Base   *Unpacked // the patch's own; without it the deltas are of no use
+	Donor  *Donor    // for a sink that would have to compress plain chunks
 	chunks map[digest][]byte
 }
 
@@ -134,6 +136,12 @@ func ApplyPatch(ctx context.Context, list, deltas io.ReaderAt, from Supply, m Ma
 		e := entries[k]
 		code, _, size := m.Extent(e.index)
 		seal := tree.appendProof(append(buf[:0], e.head[:]...), e.index)
+		if sealed, given := from.Donor.appendPayload(seal, e.head.contents()); given {
+			if c, err := m.Open(sealed); err == nil {
+				return add(c)
+			}
+		}
+		defer from.Donor.notePacked(time.Now())
 		plain := buf[len(seal):][:size]
 		switch same, held := from.chunks[e.head.contents()]; {
 		case held:

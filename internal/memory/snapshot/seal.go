@@ -71,8 +71,9 @@ func (spool *Spool) Seal(ctx context.Context, c Contents) (*Sealed, error) {
 		if err != nil {
 			return err
 		}
-		codec, payload := w.pack(plain)
-		s.heads[i] = newHead(i, codec, payload, plain)
+		contents := hash(plain)
+		codec, payload := spool.donor.Load().pack(w, plain, contents)
+		s.heads[i] = newHead(i, codec, payload, contents)
 		leaves[i] = hash(s.heads[i][:])
 		s.payloads.note(i, codec, payload)
 		wire.Add(int64(m.SealSize() + len(payload)))

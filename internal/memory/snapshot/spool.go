@@ -15,6 +15,7 @@ type Spool struct {
 	end   atomic.Int64
 	mu    sync.Mutex // keeps Touch apart from the making of spans
 	spans []span     // by chunk; the size is set even if the payload is not kept
+	donor atomic.Pointer[Donor]
 }
 
 const notKept = -1 // as an offset
@@ -24,6 +25,9 @@ func NewSpool() *Spool {
 	fd, _ := unix.MemfdCreate("forktree-payloads", unix.MFD_CLOEXEC)
 	return &Spool{file: os.NewFile(uintptr(fd), "payloads")}
 }
+
+// DrawOn has sealing, which may have begun, take what payloads it can from a donor.
+func (spool *Spool) DrawOn(donor *Donor) { spool.donor.Store(donor) }
 
 // Touch makes the pages for so many bytes of payloads. It stops once sealing begins, or the spool is closed.
 func (spool *Spool) Touch(bytes int64) {
