@@ -94,8 +94,15 @@ func (b *Basis) await(ctx context.Context) (*snapshot.Base, error) {
 	}
 }
 
+func (b *Basis) seal(ctx context.Context, contents snapshot.Contents) (*snapshot.Sealed, error) {
+	return b.spool.SealAfter(ctx, contents, b.await)
+}
+
 // donorOf offers a snapshot's stored copy, or else its cached one. Damage that shows in either condemns it.
 func (d *Depot) donorOf(u *snapshot.Unpacked) *snapshot.Donor {
+	if u.Manifest.PackedBytes < d.leastDonor {
+		return nil
+	}
 	id := u.Manifest.ID()
 	return snapshot.NewDonor(u, func() (*snapshot.File, func(error)) {
 		if c := d.copyOf(id); c != nil {

@@ -103,6 +103,8 @@ type Depot struct {
 	reserve *reserve.Reserve
 	cushion *reserve.Cushion
 
+	leastDonor int64 // packed bytes; less is compressed too quickly to be worth a disk's time
+
 	ctx     context.Context // cancelled by Close
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
@@ -147,7 +149,7 @@ func Open(config Config) (*Depot, error) {
 		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
 		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
 		damaged: map[snapshot.ID]snapshot.Bitmap{}, stranded: map[snapshot.ID]bool{}, patches: map[snapshot.ID]*heldPatch{},
-		heirs: map[snapshot.ID]*heir{},
+		heirs: map[snapshot.ID]*heir{}, leastDonor: snapshot.PackBudget,
 	}
 	d.client = &link.Client{
 		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,

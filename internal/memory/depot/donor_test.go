@@ -33,6 +33,7 @@ func TestBothCopiesOfASuccessorAreSoundWhateverBecameOfTheBasesFiles(t *testing.
 			f.awaitRight(a1.fetch(from()))
 			f.awaitRight(b1.fetch(from()))
 			spoil(a1, b1)
+			a1.leastDonor, b1.leastDonor = 0, 0
 			former := Former{Manifest: f.manifest}
 			basis, release := a1.newBasis(former)
 			defer release()

@@ -55,7 +55,7 @@ func (d *Depot) SaveAfter(ctx context.Context, former Former, contents snapshot.
 	seal, release := snapshot.Seal, func() {}
 	if former.Manifest.Runtime == contents.Runtime && former.Manifest.Chunks() > 0 {
 		s.basis, release = d.basisFor(former)
-		seal = s.basis.spool.Seal
+		seal = s.basis.seal
 	}
 	s.seal = sync.OnceValues(func() (*snapshot.Sealed, error) { return seal(ctx, contents) })
 	written := make(chan struct{})

@@ -29,7 +29,10 @@ type head [headSize]byte
 func newHead(index int, c codec, packed []byte, contents digest) (h head) {
 	binary.BigEndian.PutUint32(h[:], uint32(index))
 	h[codecAt] = byte(c)
-	*(*digest)(h[packedHashAt:]), *(*digest)(h[plainHashAt:]) = hash(packed), contents
+	*(*digest)(h[packedHashAt:]), *(*digest)(h[plainHashAt:]) = contents, contents
+	if c != codecRaw {
+		*(*digest)(h[packedHashAt:]) = hash(packed)
+	}
 	return h
 }
 

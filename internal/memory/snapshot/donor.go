@@ -16,7 +16,7 @@ const (
 
 // A Donor is a file of another snapshot, from which a chunk with the same contents can have its payload without being
 // compressed. It is only a cache, and whoever takes a payload checks it. It gives no more once its disk has failed,
-// or is not twice as quick as compressing. Nil gives nothing. See journal/decisions/reused-payloads.md.
+// or is not twice as quick as compressing. Nil gives nothing. See journal/decisions/quick-successors.md.
 type Donor struct {
 	chunks map[digest]int // the compressed ones, by their contents
 	open   func() *File
@@ -69,18 +69,21 @@ func (d *Donor) Close() {
 	}()
 }
 
+func (d *Donor) has(contents digest) (has bool) {
+	if d != nil && !d.spent.Load() {
+		_, has = d.chunks[contents]
+	}
+	return has
+}
+
 // appendPayload appends what should be the compressed form of some contents, if it has that.
 func (d *Donor) appendPayload(dst []byte, contents digest) (_ []byte, given bool) {
-	if d == nil || d.spent.Load() {
-		return dst, false
-	}
-	i, has := d.chunks[contents]
-	if !has {
+	if !d.has(contents) {
 		return dst, false
 	}
 	// Nothing can interrupt a call to a disk, so the read has its own goroutine and buffer.
 	began, buf, read := time.Now(), chunkBuffers.Get().(*[maxStoredSize]byte), make(chan []byte, 1)
-	go func() { read <- d.read(i, buf[:0]) }()
+	go func() { read <- d.read(d.chunks[contents], buf[:0]) }()
 	patience := time.NewTimer(time.Duration(d.credit.Load()))
 	defer patience.Stop()
 	var payload []byte
@@ -122,14 +125,17 @@ func (d *Donor) notePacked(began time.Time) {
 	}
 }
 
-// pack is packer.pack, with a payload of the donor's if that unpacks to the very same bytes.
-func (d *Donor) pack(w *workspace, plain []byte, contents digest) (codec, []byte) {
+// pack is packer.pack, with a payload of the donor's if that unpacks to the very same bytes. Without one the chunk may be left plain.
+func (d *Donor) pack(w *workspace, plain []byte, contents digest, orPlain bool) (codec, []byte) {
 	if payload, given := d.appendPayload(w.out[:0], contents); given {
 		buf := chunkBuffers.Get().(*[maxStoredSize]byte)
 		defer chunkBuffers.Put(buf)
 		if unpacked := buf[:len(plain)]; len(payload) < len(plain) && unpack(codecLZ4, payload, unpacked) == nil && bytes.Equal(unpacked, plain) {
 			return codecLZ4, payload
 		}
+	}
+	if orPlain {
+		return codecRaw, plain
 	}
 	defer d.notePacked(time.Now())
 	return w.pack(plain)

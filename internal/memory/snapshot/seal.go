@@ -72,7 +72,7 @@ func (spool *Spool) Seal(ctx context.Context, c Contents) (*Sealed, error) {
 			return err
 		}
 		contents := hash(plain)
-		codec, payload := spool.donor.Load().pack(w, plain, contents)
+		codec, payload := spool.donor.Load().pack(w, plain, contents, spool.plainMemory && i >= m.CodeChunks())
 		s.heads[i] = newHead(i, codec, payload, contents)
 		leaves[i] = hash(s.heads[i][:])
 		s.payloads.note(i, codec, payload)

@@ -15,7 +15,9 @@ type Spool struct {
 	end   atomic.Int64
 	mu    sync.Mutex // keeps Touch apart from the making of spans
 	spans []span     // by chunk; the size is set even if the payload is not kept
-	donor atomic.Pointer[Donor]
+
+	donor       atomic.Pointer[Donor]
+	plainMemory bool // see SealAfter
 }
 
 const notKept = -1 // as an offset
