@@ -24,7 +24,7 @@ func TestBothCopiesOfASuccessorAreSoundWhateverBecameOfTheBasesFiles(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, "a1", "b1")
+			f := newPlainFleet(t, 2<<20, 0.5, "a1", "b1")
 			var patches []Patch
 			a1 := f.publisher("a1")
 			b1 := f.publisher("b1", func(c *Config) {
