@@ -8,7 +8,7 @@ import (
 )
 
 // MaxForwards is how many nodes a request is offered to before it is refused.
-// See misrouted for the offers that do not count.
+// See misrouted and roomy for the offers that do not count.
 const MaxForwards = 3
 
 // ReplyMargin is how long, beyond the function's own limits, a node waits for a
@@ -22,6 +22,11 @@ func Expired(budget, lag time.Duration) bool { return lag > 0 && lag >= budget }
 // try. A client's request can wait for a better table, and the windows keep it
 // from going round meanwhile.
 func misrouted(origin Origin, wait time.Duration) bool { return origin == Client && wait >= pool.Never }
+
+// roomy reports whether a node that quotes this wait has time for more requests: under load it refuses only from a fifth of the
+// deadline. If it does refuse, it has handed the request back for free lanes that the sender may not know, or its own instance
+// came just too late. See journal/bugs/bug-refused-with-time-to-spare.md.
+func roomy(wait, deadline time.Duration) bool { return wait < deadline/8 }
 
 // outOfTime reports whether a request was refused only because it had used up most of its
 // deadline. A new one would have been taken, so the refusal must not narrow the window.
@@ -111,11 +116,13 @@ func (r *Router) Returned(now time.Duration, a *Attempts, reply Reply, budget, d
 	from := queue{reply.Node, a.Rank}
 	r.replied(now, from, reply.Wait)
 	r.travelled(now, from, now-a.sentAt, reply.Lag, deadline)
+	q := r.quotes[from]
+	q.roomy = roomy(reply.Wait, deadline) && q.link.size == 0
 	if !reply.Overloaded || outOfTime(budget, deadline, reply.Wait) {
 		return
 	}
 	r.refused(now, from)
-	if misrouted(a.Origin, reply.Wait) || a.Origin == Client && r.HasSpare() {
+	if misrouted(a.Origin, reply.Wait) || a.Origin == Client && (q.roomy || r.HasSpare()) {
 		a.made--
 	}
 }

@@ -28,6 +28,8 @@ type quote struct {
 	// vacant says that the node had no instance to offer. It is listed by mistake,
 	// as when it drains, and what it refuses says nothing of the load.
 	vacant bool
+	// roomy says that neither its queue nor its link was in the way at its last reply, so a closed window will soon open.
+	roomy bool
 	// unproven says that it has yet to answer after a long pause, so that its instance is probably new.
 	unproven bool
 }

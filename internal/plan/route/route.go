@@ -216,6 +216,7 @@ func (b *ballot) consider(c Choice, handicap time.Duration) {
 			senders = b.table.Senders
 		}
 		if known.full(b.now, senders) {
+			b.untried = b.untried || known.roomy && b.Wait >= pool.Never
 			return
 		}
 		if known.window.starting(len(known.due), senders) {

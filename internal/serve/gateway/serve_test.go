@@ -74,14 +74,16 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 	})
 }
 
-// The only right is changing hands, and the planner is slow to hear of it.
+// The only right is changing hands, or the free lanes that the peer has heard of are gone, and the planner is slow to hear of it.
 func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 	for name, c := range map[string]struct {
-		vacantFor time.Duration
-		want      *problem
+		vacantFor, quotes time.Duration
+		want              *problem
 	}{
-		"until it has one":  {time.Second, nil},
-		"past the deadline": {time.Hour, overloaded},
+		"until it has one":                {time.Second, pool.Never, nil},
+		"past the deadline":               {time.Hour, pool.Never, overloaded},
+		"or one that hands requests back": {time.Second, 100 * time.Millisecond, nil},
+		"and does so beyond the deadline": {time.Hour, 0, overloaded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -90,7 +92,7 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				var calls atomic.Int64
 				peer := mesh.New(mesh.Config{Exchange: whole(func(context.Context, string, []byte) []byte {
 					if calls.Add(1); time.Since(began) < c.vacantFor {
-						return handBack{wait: pool.Never, problem: overloaded}.encode()
+						return handBack{wait: c.quotes, problem: overloaded}.encode()
 					}
 					return handBack{}.encode()
 				})})
