@@ -147,7 +147,7 @@ var visits = []visit{
 	{"work after the answer", func(s *shop) (results []any) {
 		orders := 0
 		for _, upheaval := range []func(){func() {}, s.scaleIn, s.release, s.drain} {
-			results = append(results, tally(s.order(&orders)))
+			s.order(&orders)
 			upheaval()
 		}
 		s.order(&orders)
@@ -164,7 +164,7 @@ var visits = []visit{
 			wantStarts = starts == 2 || !s.fn.Cloned() && starts > 2
 		}
 		return append(results, once(audit), wantStarts)
-	}, strings.Repeat("map[200 confirmed:14] ", 4) + "70 once 70 once 70 once true"},
+	}, "70 once 70 once 70 once true"},
 	{"buffers that nothing flushes are lost by a stop", func(s *shop) []any { return []any{len(s.upstream.take("/kept", 0))} }, "0"},
 }
 
@@ -182,14 +182,19 @@ func once(lines []string) string {
 	return fmt.Sprint(len(lines), " once")
 }
 
-// order ends with a request that retires nothing, so that an instance has work left.
-func (s *shop) order(count *int) []string {
+// order ends with a request that retires nothing, so that an instance has work left. It fails unless all are
+// confirmed, so that an order which was never taken does not pass for lost work.
+func (s *shop) order(count *int) {
 	buy := func(buyer int) string { return s.get(fmt.Sprint("/order?buyer=", *count+buyer)) }
 	results := each(13, buy)
 	s.requests.Store(0)
 	results = append(results, buy(13))
+	for buyer, answer := range results {
+		if answer != "200 confirmed" {
+			s.t.Fatalf("order %d was answered with %s", *count+buyer, answer)
+		}
+	}
 	*count += len(results)
-	return results
 }
 
 func (s *shop) alter(text string) {

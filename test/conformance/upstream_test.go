@@ -81,7 +81,7 @@ func (u *upstream) take(path string, count int) (lines []string) {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if lines = u.lines[path]; len(lines) < count {
-			return fmt.Errorf("%s has had %d lines of %d", path, len(lines), count)
+			return fmt.Errorf("%s has had %d lines of %d: %q", path, len(lines), count, lines)
 		}
 		delete(u.lines, path)
 		return nil
