@@ -890,3 +890,4 @@ Models found these at a219218a, each testing one part from outside.
 - [J2500](bug-j2500-one-worker-holds-a-dead-connection.md): a wrong `checked_connections` line passes the deploy, and new clones answer 500
 - [J2501](bug-j2501-node-ends-a-cut-upload.md): a Node.js server in h2c gets `end` for an upload that was cut
 - [A wide window](bug-window-wider-than-the-lanes.md): clients' shares were reckoned from a saturated function's window, and not from its lanes
+- [Time to spare](bug-refused-with-time-to-spare.md): a node with no instance refused requests that a peer had handed back, which looked like lost work
