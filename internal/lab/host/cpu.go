@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"os"
@@ -62,7 +63,10 @@ func (m *CPUMeter) Read(groups []int) CPUReading {
 	if m.nodes == nil {
 		m.nodes, m.generated = map[int]nodeTicks{}, map[int]int64{}
 	}
-	maps.Copy(m.nodes, fresh)
+	for group, ticks := range fresh { // a reading that meets a node's death lacks some of its processes
+		last := m.nodes[group]
+		m.nodes[group] = nodeTicks{ticks.node, max(ticks.etcd, last.etcd), max(ticks.instances, last.instances)}
+	}
 	var generated int64
 	for _, pid := range m.Generators {
 		if stat, ok := readProcess(pid); ok {
@@ -101,9 +105,11 @@ func (m *CPUMeter) addMembers(groups map[int]nodeTicks) {
 			}
 			continue
 		}
-		switch stat, _ := readProcess(pid); {
+		stat, _ := readProcess(pid)
+		switch command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); {
 		case pid == group:
-		case isEtcd(pid):
+		case len(command) == 0: // it is ending, and no longer says what it was
+		case bytes.HasPrefix(command, []byte("forktree-etcd")): // the child in which a voter runs etcd
 			ticks.etcd += stat.own
 		default:
 			ticks.instances += stat.own + stat.reaped
@@ -181,12 +187,6 @@ func readProcess(pid int) (processTicks, bool) {
 		own:    ticksIn(fields[user]) + ticksIn(fields[system]),
 		reaped: ticksIn(fields[reapedUser]) + ticksIn(fields[reapedSystem]),
 	}, true
-}
-
-// isEtcd tells the child in which a voter runs etcd from its other children.
-func isEtcd(pid int) bool {
-	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	return strings.HasPrefix(string(commandLine), "forktree-etcd")
 }
 
 // IdleSeconds is how long the cores that this process may use have been idle, together.
