@@ -70,7 +70,7 @@ func TestArchiveGivesAnotherClusterTheSameShop(t *testing.T) {
 	mustContain(t, run(t, forktree(t, shop, "backup", file)), "1 function with 2 revisions, and 1 secret")
 	archive, err := os.ReadFile(file)
 	must(t, err)
-	if bytes.Contains(archive, []byte("echo")) {
+	if bytes.Contains(archive, []byte(`"echo"`)) { // with its quotes, since so many random bytes may hold any four
 		t.Error("the archive is in the clear")
 	}
 
