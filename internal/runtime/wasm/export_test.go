@@ -61,9 +61,14 @@ func Followers(clone runtime.Instance) int {
 // Overrun sends one request with a timeout of its own, which it is to run past.
 func Overrun(clone runtime.Instance, request []byte, timeout time.Duration) error {
 	in := clone.(*instance)
-	r, err := in.run(context.Background(), nil, request, 0, timeout)
-	if err != runtime.ErrTimeout {
+	r, err := in.post(context.Background(), nil, request, 0, in.fn.Timeout) // a notice may still have the pipe
+	if err != nil {
 		return err
+	}
+	time.Sleep(timeout)
+	if _, overdue := in.line.review(r, 0, timeout); !overdue {
+		<-r.done
+		return r.err
 	}
 	return in.awaitLateAnswer(r, in.fn.Grace)
 }
