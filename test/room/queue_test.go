@@ -117,7 +117,7 @@ func TestPlacesOutliveASiteAndTheJoinToken(t *testing.T) {
 	must(t, cluster.SetJoinToken(identity.NewToken()))
 	clustertest.Restart(t, cluster.Nodes...)
 	l.gateways.Store(new(cluster.Gateways()))
-	awaitMetric(t, cluster, 0, "waiting_buyers", group)
+	awaitMetric(t, cluster, 0, "waiting_buyers", group+group/2) // of both groups, and not just the first mark that comes back
 	queue(2*group, cluster.Nodes[0])
 	if status := run(t, cluster, "status"); !regexp.MustCompile(`shop: 2\d\d wait`).MatchString(status) {
 		t.Errorf("status says:\n%s", status)
