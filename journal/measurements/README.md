@@ -10,6 +10,7 @@ These figures are of the commits that each page names. [docs/performance.md](../
 - [shop-32-on-machines-0.4](shop-32-on-machines-0.4.md): the shop and a lost site on 32 machines
 - [changed-tests-0.4](changed-tests-0.4.md): a model's second reading of the tests that changed for 0.4
 - [checks-0.4](checks-0.4.md): the promises and a tester's finds, after the speed work
+- [rare-failures-0.4](rare-failures-0.4.md): five tests that failed now and then, and why
 - [onsale-servers-0.4](onsale-servers-0.4.md): the on-sale in three languages and a step, in turn with c03f4e22, and where the time goes
 - [sale-32-on-machines](sale-32-on-machines.md): the sale, a lost site and fencing on eight machines, after the first speed work
 - [full-size-c03f4e22](full-size-c03f4e22.md): where the time goes on 800 nodes, beside the limit: the sale, a lost site, a burst and real browsers

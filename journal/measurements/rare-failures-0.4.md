@@ -1,0 +1,34 @@
+# Rare failures, before the release of 0.4
+
+Three of four full runs had failed, each in another test. So a model read the 143 tests that had changed since dec84c24, and ran them over and over,
+each as the suite does. The cores were far more crowded than CI's, with 5 to 12 runnable threads for each.
+
+## Finds
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestArchiveGivesAnotherClusterTheSameShop` | It looked for four letters in 43 MB of ciphertext, which holds any four in 1% of runs. Found by reading. | It looks for the name with its quotes, as a clear record has it: one run in 6 million. No other test has so short a needle in so much. |
+| `TestRehearsalOnOneMachine` | The lab read the processors just as it killed a node. A dying etcd has no command line, so its time moved to the instances, and the nodes' sum fell below 0. | The meter passes over such a process, and a group's counts never fall. A new test fails without that. |
+| `TestBufferIsFlushedAfterARequestThatNeverReturns` | Its helper gives a request 1 ms to run, and that also bounded the wait for the pipe, which the last notice still had. | Only the run is bounded so. With notices delayed by 200 ms, 2 of 2 runs failed before, and 0 of 2 after. |
+| `TestAffinityAndTheWaitingRoomKeepTheirPromisesBesideEveryOtherFeature` | **A fault of the product:** see below. | Partly fixed, and the test is unchanged. |
+| `TestPlacesOutliveASiteAndTheJoinToken` | Inferred from one failure. After the restart of all nodes it waited until 100 of 200 buyers were known. One old mark can say 108, and the third group then draws the second's numbers. | It waits for 150, as it does before the restart. |
+
+Another model read the three changed tests. It found two as strict. **The last is narrower:** for about a second after a restart of all nodes, a newcomer can
+draw a number ahead of those who have yet to ask again, and the test no longer meets that. The manual now says so.
+
+## A buyer who was in, and was refused for 100 s
+
+If a client's first request at a node stalls, the node takes the client for one with long requests. A full node of two lanes gives such a client one turn in
+32 times that length, and each refusal prolongs the belief. Other buyers go to another node, but a bond never gave way to that refusal.
+So a buyer with a pass asked the same node again and again, while thousands bought.
+
+A held request now leaves its instance after the usual patience. In a fleet with a simulated clock it was refused after 10.2 s before, and is now served elsewhere.
+On crowded cores the real test showed such buyers in 4 of 7 runs before, and 1 of 10 after, when the machine was less crowded.
+
+**What remains.** A held buyer asks so often that a node which has lately seen a long request, and has never served that buyer, takes it for a hog too. By reading, that
+is the one failure after the fix: it needs stalls at all nodes. And without a waiting room, a bound client that is over its share gets 429 and is not moved.
+
+## Left alone
+
+Deploys ran out of `warmup_timeout`, and etcd lost its quorum, on cores that were ten times overbooked. There,
+`TestHealthChecksFromOneAddressLeaveABuyerItsShareOfTheProcessor` also failed once, since its one second begins before its connections are made.
