@@ -49,6 +49,7 @@ type Instance struct {
 	provisional bool   // see Judge
 	outdated    string // why it is to be replaced, although its snapshot is current
 	retiredAt   time.Duration
+	turnAt      time.Duration // of its latest request; see Turn
 	workers     Workers
 	claims      []Request // direct requests that wait for a lane
 	start

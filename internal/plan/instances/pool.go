@@ -46,6 +46,7 @@ type Source struct {
 	Deadline, Idle time.Duration
 	Stall          time.Duration // see pool.Sizer
 	CostlyForks    bool
+	Permits        int // the lowest of its connection_limits, or 0
 	// Cold says that instances are replicas. StartTime is then what one took at the deploy, or 0.
 	Cold      bool
 	StartTime time.Duration
@@ -94,6 +95,7 @@ type Pool struct {
 	running     []running // oldest first
 	shares      fair.Shares
 	flow        pool.FlowMeter
+	lastTook    time.Duration // the request that was last answered
 	alarmed     bool
 	calmAt      time.Duration // when a request last had no wait here, or found no instance
 	spiltAt     time.Duration // when one last waited in vain

@@ -4,6 +4,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -77,9 +78,16 @@ func (s *Source) describe() *instances.Source {
 	}
 	return &instances.Source{
 		Snapshot: s.Snapshot.String(), Whole: s.Whole, OnDisk: s.Load != nil, Lanes: s.Function.Lanes(), Concurrency: s.Concurrency,
-		Deadline: s.Function.Deadline, Idle: s.Function.Idle, Stall: s.Stall,
+		Deadline: s.Function.Deadline, Idle: s.Function.Idle, Stall: s.Stall, Permits: lowestLimit(s.Function),
 		CostlyForks: s.CostlyForks, Cold: s.Cold, StartTime: s.StartTime, Handle: s,
 	}
+}
+
+func lowestLimit(fn manifest.Function) (lowest int) {
+	for _, limit := range fn.ConnectionLimits {
+		lowest = min(cmp.Or(lowest, limit), limit)
+	}
+	return lowest
 }
 
 func sourceOf(described *instances.Source) *Source {

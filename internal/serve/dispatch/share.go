@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime/calls"
+	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // ErrOverShare means that the node is overloaded, and that the client has had its
@@ -69,6 +70,14 @@ func (p *Pool) acquireFor(
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if turn := p.rules.Turn(&in.Instance); turn > 0 {
+		p.mu.Unlock()
+		waited := poll.Sleep(ctx, min(turn, time.Until(startBy)))
+		p.mu.Lock()
+		if !waited {
+			return nil, nil, ErrHungUp
+		}
+	}
 	started = p.rules.Start(r, &in.Instance)
 	if !started {
 		return nil, nil, ErrOverShare
