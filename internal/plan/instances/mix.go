@@ -200,6 +200,9 @@ func (p *Pool) nextIdle() int {
 // leastBusy spares an instance that has fallen behind, as a new one does while it compiles.
 func (p *Pool) leastBusy() int {
 	best := len(p.idle) - 1
+	if best > 0 && !p.idle[best].provisional && p.Spaces(p.idle[best]) {
+		return best // in turn, which keeps each one's requests furthest apart
+	}
 	for i := best - 1; i >= 0 && (p.idle[best].Occupied() || p.idle[best].provisional); i-- {
 		if cmp.Or(bySoundness(p.idle[i], p.idle[best]), cmp.Compare(p.idle[i].Busy, p.idle[best].Busy), bySoonestEnd(p.idle[i], p.idle[best])) < 0 {
 			best = i

@@ -95,7 +95,7 @@ type Pool struct {
 	running     []running // oldest first
 	shares      fair.Shares
 	flow        pool.FlowMeter
-	lastTook    time.Duration // the request that was last answered
+	lastTook    time.Duration // see Took
 	alarmed     bool
 	calmAt      time.Duration // when a request last had no wait here, or found no instance
 	spiltAt     time.Duration // when one last waited in vain

@@ -32,7 +32,6 @@ func (p *Pool) Occupy(in *Instance) *fair.Request {
 // Answered tells the sizer how long a running request took to be answered, and whether its image was whole when it began.
 func (p *Pool) Answered(request *fair.Request, took time.Duration, wholeImage bool) {
 	r := p.running[p.findRunning(request)]
-	p.lastTook = took
 	ended := pool.Ended{Took: took, Behind: r.behind, Lanes: r.on.Lanes, Busy: r.on.Busy, Concurrency: r.on.Concurrency}
 	share := p.Sizer.Share(p.host.Now(), ended)
 	if request.Long {

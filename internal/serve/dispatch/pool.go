@@ -4,7 +4,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -81,13 +80,6 @@ func (s *Source) describe() *instances.Source {
 		Deadline: s.Function.Deadline, Idle: s.Function.Idle, Stall: s.Stall, Permits: lowestLimit(s.Function),
 		CostlyForks: s.CostlyForks, Cold: s.Cold, StartTime: s.StartTime, Handle: s,
 	}
-}
-
-func lowestLimit(fn manifest.Function) (lowest int) {
-	for _, limit := range fn.ConnectionLimits {
-		lowest = min(cmp.Or(lowest, limit), limit)
-	}
-	return lowest
 }
 
 func sourceOf(described *instances.Source) *Source {

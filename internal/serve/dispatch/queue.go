@@ -110,6 +110,7 @@ func (p *Pool) Exchange(
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.rules.Took(took)
 	in.slow = occupied || answer.Body != nil
 	if v.status = abi.StatusOf(answer.Head[min(len(dst), len(answer.Head)):]); s != nil {
 		s.status = v.status

@@ -9,7 +9,6 @@ import (
 	"github.com/forktree/forktree/internal/plan/instances"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime/calls"
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
 // ErrOverShare means that the node is overloaded, and that the client has had its
@@ -70,13 +69,8 @@ func (p *Pool) acquireFor(
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if turn := p.rules.Turn(&in.Instance); turn > 0 {
-		p.mu.Unlock()
-		waited := poll.Sleep(ctx, min(turn, time.Until(startBy)))
-		p.mu.Lock()
-		if !waited {
-			return nil, nil, ErrHungUp
-		}
+	if err = p.awaitTurn(ctx, in, startBy); err != nil {
+		return nil, nil, err
 	}
 	started = p.rules.Start(r, &in.Instance)
 	if !started {
