@@ -22,6 +22,7 @@ Read these first, in this order.
 - [service-shifts](service-shifts.md): following requests that suddenly take longer
 - [saturation](saturation.md): a function whose answers have stopped growing gets no more requests at once
 - [failing-instances](failing-instances.md): which instances are spared requests or replaced, when a cause may be shared
+- [spaced-requests](spaced-requests.md): requests reach a server apart, so that its pool takes few of the permits
 - [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
 - [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
 - [standby](standby.md): which images idle memory holds, and how they get there

@@ -32,5 +32,5 @@ A replacement takes the steps of a release. A server with one lane still ends at
 
 ## What is left
 
-Pools that together want more than the limit still fail the requests for which they open one connection too many. Only smaller pools or a pooler cure that, and the deploy now says so.
+Pools that together want more than the limit still fail the requests for which they open one connection too many. [Spacing their requests](spaced-requests.md) makes that rarer. Only smaller pools or a pooler cure it, and the deploy says so.
 `status` does not show a failing instance; `events` does.
