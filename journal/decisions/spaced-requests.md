@@ -34,6 +34,8 @@ different pairs of cores of a busy machine. Each cell is the requests lost from 
 The runs with pools of 1 came later. The last row ran in turn, on cores that other work had filled, and with no bound of 250 ms. At full speed on such cores, 7b34c59b lost 1,851, and the three columns after it 144 and 639; 760 and 1,028; and 162.
 No run had more than 20 connections.
 
+**The cost** was not seen. With pools of 1, where spacing gains nothing, the typical request took 222 ms for 221, and the slowest 1% took 244 with both; one run each. A burst at one instance does wait, for up to 250 ms.
+
 **The third rule shows no gain at full speed here,** where etcd is on the same machine. It stays for the last row, and since a permit takes a round trip between sites in a real fleet.
 
 ## What is left
