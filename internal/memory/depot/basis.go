@@ -100,11 +100,11 @@ func (b *Basis) seal(ctx context.Context, contents snapshot.Contents) (*snapshot
 
 // donorOf offers a snapshot's stored copy, or else its cached one. Damage that shows in either condemns it.
 func (d *Depot) donorOf(u *snapshot.Unpacked) *snapshot.Donor {
-	if u.Manifest.PackedBytes < d.leastDonor {
-		return nil
-	}
-	id := u.Manifest.ID()
+	id, small := u.Manifest.ID(), u.Manifest.PackedBytes < d.leastDonor
 	return snapshot.NewDonor(u, func() (*snapshot.File, func(error)) {
+		if small {
+			return nil, nil
+		}
 		if c := d.copyOf(id); c != nil {
 			file, _ := d.openCopy(c)
 			return file, func(err error) { file.Close(); d.condemn(c, err) }

@@ -69,8 +69,9 @@ func (d *Donor) Close() {
 	}()
 }
 
+// has reports whether the donor's snapshot has some contents compressed, whatever has become of its file.
 func (d *Donor) has(contents digest) (has bool) {
-	if d != nil && !d.spent.Load() {
+	if d != nil {
 		_, has = d.chunks[contents]
 	}
 	return has
@@ -78,7 +79,7 @@ func (d *Donor) has(contents digest) (has bool) {
 
 // appendPayload appends what should be the compressed form of some contents, if it has that.
 func (d *Donor) appendPayload(dst []byte, contents digest) (_ []byte, given bool) {
-	if !d.has(contents) {
+	if !d.has(contents) || d.spent.Load() {
 		return dst, false
 	}
 	// Nothing can interrupt a call to a disk, so the read has its own goroutine and buffer.
@@ -125,7 +126,8 @@ func (d *Donor) notePacked(began time.Time) {
 	}
 }
 
-// pack is packer.pack, with a payload of the donor's if that unpacks to the very same bytes. Without one the chunk may be left plain.
+// pack is packer.pack, with a payload of the donor's if that unpacks to the very same bytes.
+// orPlain leaves a chunk as it is, unless the donor's snapshot has it compressed.
 func (d *Donor) pack(w *workspace, plain []byte, contents digest, orPlain bool) (codec, []byte) {
 	if payload, given := d.appendPayload(w.out[:0], contents); given {
 		buf := chunkBuffers.Get().(*[maxStoredSize]byte)
@@ -134,7 +136,7 @@ func (d *Donor) pack(w *workspace, plain []byte, contents digest, orPlain bool) 
 			return codecLZ4, payload
 		}
 	}
-	if orPlain {
+	if orPlain && !d.has(contents) {
 		return codecRaw, plain
 	}
 	defer d.notePacked(time.Now())

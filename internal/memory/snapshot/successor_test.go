@@ -43,12 +43,17 @@ func TestMemoryIsLeftPlainOnlyIfMuchIsNewPacksPoorlyAndTravelsAsDeltas(t *testin
 func TestPlainSuccessorKeepsItsCodeAndTheDonorsChunksCompressed(t *testing.T) {
 	s := newSuccession(t)
 	donor, finish := s.donor(t)
+	s.expectPlainSuccessor(t, donor)
+	check(t, finish())
+	s.expectPlainSuccessor(t, NewDonor(s.base, func() (*File, func(error)) { return nil, nil }))
+}
+
+func (s succession) expectPlainSuccessor(t *testing.T, donor *Donor) {
 	spool, code := NewSpool(), packable(3, 1)
 	spool.DrawOn(donor)
 	spool.plainMemory = true
 	sealed, err := spool.Seal(t.Context(), Contents{Code: section(code), Memory: section(s.memory)})
 	check(t, err)
-	check(t, finish())
 	file, err := OpenFile(stored(t, sealed), testKey)
 	check(t, err)
 	defer file.Close()
