@@ -99,6 +99,7 @@ type Function struct {
 	Due        int           // of those, the ones whose room is to be cleared now
 	Scheduled  int           // instances that the windows of the next day ask for
 	EverySite  bool          // each site keeps a copy of the image
+	Split      bool          // two revisions have a share of the traffic
 	Idle       time.Duration // without requests, before a site's last instance goes
 	Deadline   time.Duration
 }

@@ -23,6 +23,35 @@ instance, and sends its queue back to be routed. The canary gets what has nowher
 | at 85% of capacity, where nothing was lost | 13.2% | 0.79%, 0.77% |
 | at 150% | 24.7% | 1.06%, 1.06% |
 
+## With as many rights as nodes, one side got nothing
+
+A node with one right runs only the larger side, and spare rights are spread evenly. So with a quota of 6 on six nodes, [one side of an even split got no buyer](../measurements/promise-checks-0.4.md).
+The simulator showed the same, and that any quota under twice the nodes bends the shares.
+
+**During a split, a node now has two rights or none.** The nodes that run most keep theirs. If no right is spare, one lone instance at a time ends so that its right can move.
+A node whose room or cores allow only one instance is left alone, so no capacity is lost.
+
+The smaller side's share of an even split, in the simulator, 8 to 14 s after it began, on seeds 11 to 13. The load is a share of what the quota can serve.
+
+| Sites; quota | 5%, before | After | 60%, before | After | 85%, before | After |
+|---|---|---|---|---|---|---|
+| 6; 3 | 0 | 50 to 51 | 0 | 33 to 34 | 0 | 33 to 34 |
+| 6; 6 | 0 | 50 | 0 | 50 | 0 | 50 to 51 |
+| 6; 9 | 50 | 50 | 27 | 49 to 50 | 31 | 46 |
+| 3, 3; 6 | 0 | 50 to 51 | 0 | 31 to 32 | 0 | 32 |
+| 2, 2, 2; 6 | 0 | 50 | 0 | 50 | 0 | 50 to 51 |
+| 2, 2, 2; 3 | 0 | **0** | 0 | **0** | 0 | **0** |
+
+A third is what three instances give when all are busy. With a quota of 24 no share changed. Up to 85% no run lost over 0.1%, where the worst had lost 0.3%. At 120%, where a fifth is lost anyway, the moves cost up to 0.8 points more.
+
+Two gentler rules ran on one seed, and were not committed. With only spare rights moving, 6 on 6 got 50% at 30% load and none at 60%. Ending instances only while the site had rights to spare reached 60%, and gave none at 85%.
+To give some nodes only the smaller side was not built: with one instance in a site, it would get every buyer.
+
+A first version made `scale` wait 1.25 s for nodes that were to have no right. It now passes them over, and takes 0.05 to 0.1 s as before.
+
+**One side can still get nothing** where a site has one right, where the quota is 2, since no node may hold all of a quota, or where lone instances may not end: they start in over 100 ms, have lasting streams, or are all held by `min` or `scale`.
+Pairs also put the function on fewer nodes, so one node's death takes two rights with it.
+
 ## 16 ready, and 15 counted
 
 A scale request once said so during a release at a full quota, where each old instance goes before its successor starts. In the

@@ -149,6 +149,7 @@ func (f *Function) replan() {
 		ImageBytes: r.Main.ImageBytes, WireBytes: r.Main.WireBytes, FileBytes: r.Main.FileBytes,
 		Quota: r.Quota, Minted: r.Minted, Idle: r.Idle, Deadline: r.Deadline, EverySite: r.EverySite, Priority: r.Priority, Calls: r.Calls,
 		Min: max(f.minimum, f.scheduled.Min), Staged: f.scheduled.Staged, Due: f.scheduled.Due, Scheduled: f.scheduled.Coming,
+		Split: r.Canary != nil && r.Percent > 0,
 	}}
 	if c := r.Canary; c != nil {
 		f.planned = append(f.planned, &plan.Function{

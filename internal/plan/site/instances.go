@@ -125,7 +125,7 @@ func (s *survey) assignInstances() {
 		if n.late {
 			return 0
 		}
-		if s.starved() || stuck {
+		if s.starved() || stuck || n.unpaired {
 			return n.Limit
 		}
 		return n.room

@@ -42,7 +42,7 @@ func (s *survey) moveRights() {
 	rights := s.total(func(n *surveyed) int { return n.Rights })
 	mayRecall := s.policy.Automatic() && s.pins == nil && rights > s.plan.Outlook.Floor
 	short := mayRecall && s.want > rights
-	stray := s.stray()
+	stray, loner := s.stray(), s.loner()
 	destroying := slices.ContainsFunc(s.leaving, func(m quota.Move) bool { return m.To == quota.Nobody })
 	usable := func(n *surveyed) int { return n.Rights - n.Leaving }
 	accounts := make([]quota.Account, len(s.members))
@@ -71,6 +71,16 @@ func (s *survey) moveRights() {
 		case short && s.sluggish(n):
 			// Its last right stays, unless a brisk node or another site wants it.
 			a.Used, a.First, n.recall = n.Live-1, min(n.Live, n.Rights), true
+		}
+		switch {
+		case destroying:
+		case n.paired:
+			a.First, a.Needed = max(a.First, 2), max(a.Needed, 2)
+		case n.unpaired:
+			a.First, a.Needed, a.Useful, a.Room = s.forSuccessor(n), s.forSuccessor(n), 0, 0
+			if mayRecall && n == loner {
+				a.Used, n.recall = 0, true
+			}
 		}
 		if a.Exceeds() && !destroying {
 			n.recall, n.retain = true, a.Most

@@ -114,6 +114,8 @@ type surveyed struct {
 	recall     bool
 	retain     int
 
+	paired, unpaired bool // it is to have two rights at least, or none; see pairUp
+
 	vacant     int // of room, what it need take from no other function
 	allotment  allot.Allotment
 	confinedTo int // instances, or 0; see confineSlowEnders
@@ -252,6 +254,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 	s.spreadImage()
 	s.hurryIfSwamped()
 	s.limitStarts()
+	s.pairUp()
 	s.assignInstances()
 	s.bridgeLull()
 	s.assignKeeps()
