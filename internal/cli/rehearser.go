@@ -103,7 +103,7 @@ func completePlan(plan rehearsal.Plan, fn manifest.Function) rehearsal.Plan {
 func (r *rehearser) findGateways(ctx context.Context, members []*apiv1.Member, onNodes bool) error {
 	response, readings, err := r.read(ctx)
 	if err != nil {
-		return orUpgrade(err)
+		return err
 	}
 	r.history.Add(0, readings, len(response.Unreachable))
 	for _, node := range response.Unreachable {

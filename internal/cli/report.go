@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -51,7 +50,7 @@ names those whose part it lacks.`,
 		}
 		response, err := cluster.Report(cmd.Context(), &apiv1.ReportRequest{Function: args[0], Since: from, Until: to, Rehearsals: *rehearsals})
 		if err != nil {
-			return orUpgrade(err)
+			return err
 		}
 		var report losses.Report
 		if err := json.Unmarshal(response.ReportJson, &report); err != nil {
@@ -70,13 +69,6 @@ func parsePast(flag, text string) (*apiv1.PastTime, error) {
 		return &apiv1.PastTime{At: timestamppb.New(at)}, nil
 	}
 	return nil, fmt.Errorf("%s is a duration such as 90m or 48h, or a time such as 2027-03-05T10:00:00Z, and not %.40q", flag, text)
-}
-
-func orUpgrade(err error) error {
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return errors.New("the cluster runs an older version of forktree; upgrade the nodes first")
-	}
-	return err
 }
 
 // A foundRequest is what `forktree request` prints: the request's last entry, and what ran out.
@@ -112,7 +104,7 @@ the platform's own errors. Good answers are not logged.`,
 		}
 		response, err := cluster.FindRequest(cmd.Context(), id)
 		if err != nil {
-			return orUpgrade(err)
+			return err
 		}
 		warnUnreachable(cmd, response.Unreachable)
 		found, err := readFound(id, response)

@@ -93,7 +93,10 @@ func watched[T any](ctx context.Context, node *Node, patience time.Duration, cal
 		}
 	}()
 	result, err := call(callCtx, node)
-	if err != nil && ctx.Err() == nil && !connect.IsWireError(err) {
+	switch {
+	case connect.CodeOf(err) == connect.CodeUnimplemented: // of a 404 too, which is no wire error
+		err = connect.NewWireError(connect.CodeUnimplemented, fmt.Errorf("%s runs an older version of forktree; upgrade the nodes first", node.URL))
+	case err != nil && ctx.Err() == nil && !connect.IsWireError(err):
 		err = fmt.Errorf("%w: %s: %v", errNodeLost, node.URL, err)
 	}
 	return result, err

@@ -39,7 +39,11 @@ func (n *Node) post(ctx context.Context, path string, body io.Reader, size int64
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, 4<<10))
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = connect.NewWireError(connect.CodeFailedPrecondition, errors.New(preface+": "+strings.TrimSpace(string(answer))))
+		code := connect.CodeFailedPrecondition
+		if response.StatusCode == http.StatusNotFound {
+			code = connect.CodeUnimplemented
+		}
+		err = connect.NewWireError(code, errors.New(preface+": "+strings.TrimSpace(string(answer))))
 	}
 	return string(answer), err
 }
