@@ -20,6 +20,7 @@ func init() {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
+		w.Header().Set("Saw-Bond", r.Header.Get("Forktree-Bond"))
 		fmt.Fprint(w, greeting, " ", r.URL.Query().Get("name"), " ", key)
 	}))
 }
