@@ -10,3 +10,7 @@ The attack makes the function look [saturated](../decisions/saturation.md), and 
 `TestSharesAreOfTheLanesThatExistWhateverTheWindow` is new.
 
 **Seen and left.** A buyer whose request is routed again three times at one node counts as insistent, and is told that it has had its share. That happened only while every lane was held.
+
+**To count each request once gains nothing, so that stays.** The simulator ran both ways, with 8 or 16 instances of 10 ms, and bots whose requests take 500 ms. With 1 or 5 addresses,
+12 pairs of runs lost exactly as many buyers either way, though up to 10 of 16,757 had been taken for insistent. With 20 addresses, up to 59 of 4,532 were, and 10 to 55% of all buyers were lost.
+Counting once then lost more in four pairs and fewer in two. So such a buyer would have been lost anyway, or another in its place. The trial was not committed.

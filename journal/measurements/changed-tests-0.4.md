@@ -113,3 +113,15 @@ The others follow renamed calls, with the same values.
 | The checkouts' `refresh` hooks | A checkout does the same work, and the lab's releases are still whole deploys, so no scenario is lighter. But these two examples are no longer servers with no change for forktree, and their renewals and `forktree snapshot` use the hook. |
 | The checker's time for an answer | Longer by one `timeout`, only where a function has a waiting room. **Promise 3 gave that up:** it now allows such a function 10 s more. |
 | `FirstCopy` | It also counts a copy that is whole after the run's end, so the tail can only look longer. |
+
+## The upgrade test of bonds is strict again
+
+A later reader found `TestNodeOfTheLastReleaseServesBoundBuyersAndGetsNoKeyThatItWouldLose` eased. It excused a move onto the old node, and its last step would have passed with the cookie ignored.
+The old node runs a request on either revision, so that excuse is true wherever it has instances. The test now also runs with the old node at `--room=0`, where nothing is excused and both revisions must have had a buyer.
+In its last step the function must see the bond that the gateway handed on. And every answer of an upgraded gateway must set the cookie exactly if the revision has changed.
+
+| A mutation of the gateway | Steps that fail |
+|---|---|
+| It reads no cookie | All three |
+| It sets cookies rightly, and routes without their revision | All three |
+| It hands no bond on | The last |
