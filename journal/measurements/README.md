@@ -2,6 +2,7 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
+- [release-0.4](release-0.4.md): the archive, the package, the demo and what earlier releases stored, each tried
 - [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, and again with the waiting room, affinity and backups
 - [full-size-copies-0.4](full-size-copies-0.4.md): the burst, a reprice and the lost site on 200 starved machines
 - [copies-on-machines-0.4](copies-on-machines-0.4.md): bursts, heat, lazy forks, releases and the shop on 32 machines, and verdicts on one
