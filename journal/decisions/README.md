@@ -121,6 +121,7 @@ Read these first, in this order.
 - [fresh-memory](fresh-memory.md): a reprice on virtual machines waits for new pages
 - [standby-relays](standby-relays.md): a standby copy passes its chunks on while it arrives
 - [notice-of-a-release](notice-of-a-release.md): memory is made during the warm-up, and both copies are stored at once
+- [quick-successors](quick-successors.md): a release reuses its base's compressed chunks, and on few cores leaves the rest plain
 - [standby-at-full-speed](standby-at-full-speed.md): an idle fleet fills unpaced, a ramp loads nothing to gather a chain, and renewals keep off a peak
 - [ready-through-a-release](ready-through-a-release.md): standby images stay usable until their successors are whole
 - [disk-cache](disk-cache.md): images on the nodes' disks

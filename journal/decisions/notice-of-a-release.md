@@ -78,7 +78,7 @@ skipped unshared chunks always. A test of a rollback's bytes then failed once in
 - **Patching a base in place.** The nodes that matter are running it, deltas read from all over it, and a server's memory is never reused.
 - **Publishing with only a patch on the second node.** That copy would depend on its base, and "stored twice" would mean less.
 - **S2 in place of LZ4.** On the JDK and on Node.js's binary it packs twice as fast (680 MB/s for 320) and unpacks half as fast, and the last release's nodes could not read it.
-- **Storing a successor uncompressed** would halve both nodes' work. But it would take 45% more disk for good, and far more for heaps that pack well.
+- **Storing a successor uncompressed** would halve both nodes' work. But it would take 45% more disk for good, and far more for heaps that pack well. It was [built later](quick-successors.md), for those that do not.
 - **Building the image before the commit.** No planner has a tree for an unpublished snapshot, and 800 nodes would fetch its patch from one.
 
 ## What stands in the way
