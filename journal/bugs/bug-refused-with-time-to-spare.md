@@ -21,13 +21,14 @@ A build that logged each step of a refused request showed one cause for all that
 its refusal costs no attempt, and a node with no instance keeps requests until the window opens. Under load a node refuses only from a fifth of the deadline, so real overload is refused as soon as before.
 The rule also covers a peer that refuses for want of an instance, and has one by the time that it quotes.
 
-Each row has clusters of three nodes, which repeat a drain and 70 orders, on a crowded machine. In the last two, four old and four new clusters shared eight cores.
+Each row has clusters of three nodes, which repeat a drain and 70 orders, on a crowded machine. In the last three, four old and four new clusters shared eight cores.
 
 | Orders refused | Before | After |
 |---|---|---|
 | Eight clusters, one version after the other | 17 of 12,740 | 0 of 16,170 |
 | Side by side | 35 of 4,830 | 0 of 3,570 |
-| Side by side again | 151 of 18,550 | 0 of 18,480 |
+| Again | 151 of 18,550 | 0 of 18,480 |
+| Again | 121 of 18,410 | 0 of 18,550 |
 
 The whole visit with its own timers and its stop passed 59 times of 59 before the fix. Every confirmed order had its receipt, its event and its audit line once, in all the clusters that ran to
 their stop. Six clusters ended early because etcd lost its quorum in a stall, and some of the first row's were cut off by a time limit before that count.
