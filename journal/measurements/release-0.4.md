@@ -13,7 +13,7 @@ Each program ran in an empty folder, with the clone moved away or deleted: `up`,
 | The archive's program | 79d35fbd | It serves the function. `version` and `status` say 0.4.0. |
 | The package's, unpacked with `dpkg-deb -x` | 79d35fbd | The same. The package was not installed, so its scripts and unit did not run. |
 | `go install ./cmd/forktree` | 270f154e | It serves the function, and says 0.4.0+270f154. |
-| The README's commands, as typed | 270f154e | Each works. On two crowded cores `rehearse` lost 43%, and rightly called its own run not valid. |
+| The README's commands, as typed | 270f154e, b7b196dc | Each works. On two cores that other tests filled, `rehearse` lost 43%, and called its own run not valid. On two quieter ones it passed, and lost none. |
 | `make demo`, on ten cores | 270f154e | It took 76 s. Cold starts lost 22.5% of 30,808 checkouts, and clones none. Both runs were valid, and kept every promise. This one run is the README's picture. |
 | The tutorial, by its test | 7ac1ade0 | It passes. |
 
