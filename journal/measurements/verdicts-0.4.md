@@ -1,0 +1,134 @@
+# Verdicts for 0.4
+
+Every target of this release, with its latest figure. No run on this page gave a wrong answer or broke a promise.
+
+## The runs
+
+Virtual machines of 32 AMD EPYC cores that ran nothing else, though their hosts had other tenants. Defaults are the shipped ones, the seeds are new, and there was no warm-up. Every run is listed.
+The command is `forktree-lab bench scenarios/NAME.yaml --standby on --seed SEED`, without `--standby` for `burst-16` and `one-show-16`. "Default" is `--concurrency default`.
+In a shop, p99 and cost are the busiest function's. "Withheld" is the host's share of the cores in the scored window, which c03f4e22's lab does not report.
+
+### c03f4e22 and 7b34c59b, in turn
+
+`waves-12`, `shared-callee-8`, `retry-storm-12` and `slow-uplink-12` ran side by side, on 5, 8, 8 and 10 cores of their own. The hour ran out before `burst-16`.
+
+| Run | Commit | Seed | Lost, % | p99, ms | Cost | Cores busy, % | Withheld, % | Deploy, s | |
+|---|---|---|---|---|---|---|---|---|---|
+| `browsers-16`, Go | 7b34c59b | 91104 | 0 | 43.6 | 1.84 | 50 | 0.2 | 6 |  |
+| `onsale-16`, Go | 7b34c59b | 91101 | 0 | 11.4 | 1.34 | 32 | 0 | 6 |  |
+| `onsale-16`, Java | c03f4e22 | 91101 | 45.188 | 211.8 | 2.52 | 87 |  | 74 |  |
+| `onsale-16`, Java | c03f4e22 | 91102 | 30.321 | 208.5 | 2.55 | 83 |  | 73 |  |
+| `onsale-16`, Java | c03f4e22 | 91103 | 31.79 | 212.1 | 2.61 | 84 |  | 73 |  |
+| `onsale-16`, Java | 7b34c59b | 91101 | 0 | 42.3 | 1.86 | 55 | 0.8 | 27 |  |
+| `onsale-16`, Java | 7b34c59b | 91102 | 0 | 24.4 | 1.79 | 52 | 0.3 | 26 |  |
+| `onsale-16`, Java | 7b34c59b | 91103 | 0 | 63.3 | 1.84 | 54 | 0.4 | 26 |  |
+| `onsale-16`, Java | 7b34c59b | 91104 | 0 | 61.9 | 1.89 | 61 | 5.4 | 25 |  |
+| `onsale-16`, Java, `prestarted` | 7b34c59b | 91105 | 0.209 | 154.8 | 1.88 | 56 | 3 | 24 |  |
+| `onsale-16`, Java, `replicas` | 7b34c59b | 91104 | 81.407 | 213.5 | 2.71 | 78 | 0.7 | 6 |  |
+| `onsale-16`, Java, default | 7b34c59b | 91101 | 0 | 10.2 | 0.61 | 42 | 0.1 | 21 |  |
+| `onsale-16`, Java, default | 7b34c59b | 91102 | 0 | 9 | 0.62 | 42 | 0.2 | 21 |  |
+| `onsale-16`, Java, default | 7b34c59b | 91103 | 0 | 10.7 | 0.64 | 45 | 0.2 | 22 |  |
+| `onsale-16`, Java, default | 7b34c59b | 91104 | 0 | 28.1 | 0.65 | 53 | 10.9 | 23 |  |
+| `onsale-16`, Node.js | c03f4e22 | 91101 | 14.378 | 204.1 | 2.10 | 84 |  | 59 |  |
+| `onsale-16`, Node.js | c03f4e22 | 91102 | 10.377 | 200.4 | 2.03 | 80 |  | 53 |  |
+| `onsale-16`, Node.js | c03f4e22 | 91103 | 10.715 | 196.1 | 2.00 | 81 |  | 52 |  |
+| `onsale-16`, Node.js | 7b34c59b | 91101 | 1.308 | 160.9 | 1.88 | 70 | 6.9 | 23 |  |
+| `onsale-16`, Node.js | 7b34c59b | 91102 | 0 | 53.4 | 1.83 | 66 | 4 | 23 |  |
+| `onsale-16`, Node.js | 7b34c59b | 91103 | 1.522 | 153.8 | 1.87 | 69 | 3.3 | 26 |  |
+| `onsale-16`, Node.js | 7b34c59b | 91104 | 0 | 55.1 | 1.82 | 68 | 0.9 | 25 |  |
+| `onsale-16`, Node.js, `prestarted` | 7b34c59b | 91104 | 0 | 52.5 | 1.84 | 64 | 0.2 | 24 |  |
+| `onsale-16`, Node.js, `replicas` | 7b34c59b | 91105 | 95.022 | 221 | 18.18 | 93 | 2.2 | 12 |  |
+| `onsale-16`, Node.js, default | 7b34c59b | 91101 | 0 | 11.7 | 0.61 | 37 | 0.2 | 20 |  |
+| `onsale-16`, Node.js, default | 7b34c59b | 91102 | 0 | 10.1 | 0.60 | 33 | 0.1 | 19 |  |
+| `onsale-16`, Node.js, default | 7b34c59b | 91103 | 0 | 11.8 | 0.60 | 36 | 0.1 | 20 |  |
+| `onsale-16`, Node.js, default | 7b34c59b | 91104 | 0 | 14.5 | 0.63 | 36 | 0.1 | 20 |  |
+| `retry-storm-12`, Go | 7b34c59b | 91101 | 49.559 | 269.1 | 1.10 | 35 | 0.1 | 5 |  |
+| `retry-storm-12`, Go | 7b34c59b | 91102 | 49.098 | 257.6 | 1.10 | 37 | 0.1 | 5 |  |
+| `retry-storm-12`, Go | 7b34c59b | 91103 | 48.544 | 258.1 | 1.09 | 38 | 0.4 | 5 |  |
+| `shared-callee-8`, Go | 7b34c59b | 91101 | 55.869 | 214.4 | 17.42 | 40 | 0.1 | 11 | `crawl` 70.885; `orders` 0.079 |
+| `shared-callee-8`, Go | 7b34c59b | 91102 | 55.611 | 216.2 | 18.59 | 45 | 0.1 | 9 | `crawl` 70.855; `orders` 0.104 |
+| `shared-callee-8`, Go | 7b34c59b | 91103 | 55.853 | 214.8 | 16.88 | 46 | 0.3 | 12 | `crawl` 70.821; `orders` 0.053 |
+| `shop-16`, default | 7b34c59b | 91103 | 0.054 | 43.3 | 2.39 | 70 | 3.3 | 89 | `checkout` 0.481 |
+| `shop-faults-16`, default | 7b34c59b | 91105 | 0.719 | 28.5 | 2.16 | 68 | 0.5 | 81 | 0.674 at dead nodes; `checkout` 1.572 (1.185 at dead nodes); `account` 0.777 (0.777 at dead nodes); `reports` 0.714 (0.714 at dead nodes) |
+| `slow-uplink-12`, Go | 7b34c59b | 91101 | 12.117 | 163.6 | 1.44 | 27 | 0 | 5 |  |
+| `slow-uplink-12`, Go | 7b34c59b | 91102 | 12.33 | 165.6 | 1.51 | 28 | 0.1 | 4 |  |
+| `slow-uplink-12`, Go | 7b34c59b | 91103 | 12.526 | 162.1 | 1.51 | 30 | 0.7 | 5 |  |
+| `starved-16`, Go | 7b34c59b | 91104 | 0.192 | 56.2 | 1.53 | 32 | 0.1 | 5 |  |
+| `step-16`, Go, default | 7b34c59b | 91101 | 0 | 26.8 | 1.74 | 72 | 0.4 | 6 |  |
+| `step-16`, Java, default | 7b34c59b | 91102 | 0 | 17.3 | 1.05 | 65 | 0.4 | 22 |  |
+| `step-16`, Node.js, default | 7b34c59b | 91102 | 0 | 49.1 | 1.30 | 60 | 0.4 | 20 |  |
+| `waves-12`, Go | 7b34c59b | 91101 | 0 | 98.5 | 5.76 | 31 | 0 | 7 |  |
+| `waves-12`, Go | 7b34c59b | 91102 | 0 | 108 | 5.75 | 33 | 0.1 | 6 |  |
+| `waves-12`, Go | 7b34c59b | 91103 | 0 | 112.1 | 5.74 | 34 | 0.4 | 7 |  |
+
+## Targets
+
+Losses are in per cent. The targets ask for five seeds on one machine, and each row shows how many it has. A figure that is not in the runs above is from the linked page, which names its build.
+
+### Node.js and Java
+
+| Target | Figure | Verdict | More, and what stands in the way |
+|---|---|---|---|
+| `onsale-16` at one request at a time, in Node.js: median under 0.1, worst under 1 | 0, 0, 1.31, 1.52 | **Missed** | [Its 96 lanes are full, and each hand-over waits for a core](onsale-servers-0.4.md#with-a-cushion-and-a-larger-young-generation) |
+| The same in Java | 0 in four | Met | |
+| With the default: none lost, p99 under 50 ms | 0 in eight; 9 to 28 ms | Met | [default-concurrency](../decisions/default-concurrency.md) |
+| `step-16` in all three: under 0.5 | 0, one run each | Met, on few seeds | [Go once lost 13 on a host that withheld 11%](onsale-servers-0.4.md#with-a-cushion-and-a-larger-young-generation) |
+| `waves-12` on five cores: under 1 | 0, 0, 0 | Met | [lulls](../decisions/lulls.md) |
+| A start's CPU: 0.6 times c03f4e22's | Node.js 0.86; Java 0.78 | **Missed** | [CRIU and page tables](../decisions/start-cost.md) |
+| Java's deploy: half of c03f4e22's time | 26 s for 73, by medians | Met | [short-warm-ups](../decisions/short-warm-ups.md) |
+
+### Starved machines and full size
+
+| Target | Figure | Verdict | More, and what stands in the way |
+|---|---|---|---|
+| `starved-16`: under 0.5 | 0.19 | Met | [Earlier: four under 0.1, and an invalid 1.96](hard-cases-0.4.md) |
+| `slow-uplink-12`: under 12.5, p99 under 250 ms | 12.12, 12.33, 12.53; 162 to 166 ms | **Missed** in one run of three | [link-lag](../decisions/link-lag.md) |
+| `sale-800`: under 0.1, p99 under 75 ms | 0.076, 0.137; 77, 121 ms | **Missed** | [A tail of slow machines](full-size-0.4.md), and [the release's runs](release-on-machines-0.4.md) |
+| `site-lost-800`: under 2, and 0.5 in the last second | 5.1, 6.2, 7.3, 9.5; 7.6 and more | **Missed** | [Too few rights for instances that wait for cores](full-size-0.4.md#where-the-time-goes), and [the release's runs](release-on-machines-0.4.md) |
+| A planner of 136 nodes: a tenth of the bytes | 7.9 kB a round for 729 | Met | [planning-messages](../decisions/planning-messages.md) |
+| And under 20% of a core | 26% | **Missed** | [The count of messages](../decisions/planning-tempo.md#136-nodes-again) |
+| 400 nodes: members in 20 s; idle sockets grow linearly | 87 s; 9 for each node | **Missed**; met | [Starved voters](../decisions/large-sites.md#400-nodes) |
+| 4,000 simulated nodes: no planner over half a core | 30% | Met, in one run | [planning-tempo](../decisions/planning-tempo.md#4000-nodes) |
+| The simulator within twice each real loss over 0.5 | Within 26% of two runs of c03f4e22, after fitting | **Not shown** for this release's runs, and it is far too hopeful about the shop | [simulator](../decisions/simulator.md#beside-the-runs-at-full-size) |
+
+### The shop
+
+| Target | Figure | Verdict | More, and what stands in the way |
+|---|---|---|---|
+| `shop-16`: under 0.2, and 1 for each | 0.054; checkouts 0.48 | Met, in one run | |
+| `shop-faults-16`: under 0.4 and 1 for each without dead nodes, and 1 with them | 0.045; checkouts 0.39; 0.72 | Met, in one run | |
+| `shop-32`, likewise | 0.26 to 4.1; checkouts 2.5 to 45; 0.94 to 4.9 | **Missed** | [The checkout's hold](copies-on-machines-0.4.md#releases-and-the-shop) |
+| `shop-200`: under 1 without dead nodes | 4.6 | **Missed** | [Cores for its chain](full-size-0.4.md#where-the-time-goes) |
+| The three smaller shops without the flag: reported | Not run on the release | **Not shown** | |
+| `shop-stranded-16` and `shop-many-lanes-16` on ten cores: under 6 | 6.4, 10.9; 6.4, 14.6, 15.0 | **Missed** | [One callee's queue](../decisions/calls-between-queues.md), [near-calls](../decisions/near-calls.md#real-processes) |
+| `shop-silent-site-16`: under 1 | 0.79, 0.86 on 32 cores; 61 to 73 on ten | Met on 32 cores, **missed** on the ten that its file asks for | [Ten cores cannot carry it](hard-cases-0.4.md) |
+| `retry-storm-12`: under 50 | 48.5, 49.1, 49.6 | Met | [one-deadline](../decisions/one-deadline.md) |
+| `chain-wake-12` on ten cores: under 1 | 3.4 to 4.2 | **Missed** | [Samples wait for each other](../decisions/waking-a-chain.md) |
+| `shared-callee-8`: orders under 0.5; the crawl gets 85% of what is left | 0.05, 0.08, 0.10; it loses 70.9 where the floor is about 70, so it gets about 97% | Met | [one-deadline](../decisions/one-deadline.md) |
+| Connection permits are shared (PA6) | Under 1 in five runs of six | **Missed** | [spaced-requests](../decisions/spaced-requests.md) |
+
+### Browsers and a proxy's cost
+
+| Target | Figure | Verdict | More, and what stands in the way |
+|---|---|---|---|
+| A crowd's CPU: 1.5 times nginx's, one handshake each | 1.27 to 1.47; 6,000 for 6,000 | Met | [crowds](../decisions/crowds.md) |
+| 15,000 idle connections: all kept, under 40 KB | 23.5 KB | Met | [one-http2](../decisions/one-http2.md#numbers) |
+| 3,000 handshakes in 2 s, 400 ms away: none cut off | A test holds 60 to that, with a budget to match | **Not shown** at that size | [crowds](../decisions/crowds.md) |
+| `browsers-16`: under 0.1 | Go 0 | **Missed** in two earlier runs of six | [copies-on-machines-0.4](copies-on-machines-0.4.md#on-one-quiet-machine-of-32-cores), [cheap-browsers](../decisions/cheap-browsers.md) |
+| A server's request: twice nginx's, paced and saturated | 2.0; 1.6 | On the target; met | [one-processor](../decisions/one-processor.md) |
+| A hop: 70 µs | 80 to 100 | **Missed** | [Waking threads](../decisions/one-processor.md#a-hop-and-a-large-answer-again) |
+| A refusal: 1.5 times nginx's | 1.2 to 2.5 | **Missed** | [cheap-refusals](../decisions/cheap-refusals.md) |
+
+### Copies and releases
+
+| Target | Figure | Verdict | More, and what stands in the way |
+|---|---|---|---|
+| `burst-200`: ready in 1.3 times the bare copy, 90% whole in 1.5 | 1.7; 2.6, twice | **Missed** | [Starved machines' own speed](full-size-copies-0.4.md) |
+| `small-sites-burst-24`: under 25 | 28.5, 29.2, 29.9 | **Missed** | [spares](../decisions/spares.md#on-one-machine-both-targets-are-missed) |
+| `burst-16`: a third less than c03f4e22 | 5.9, 6.5, 7.5 for 6.8, 7.1, 10.1 | **Missed** | [spares](../decisions/spares.md#on-one-machine-both-targets-are-missed) |
+| `uneven-32`: a third of `random`'s loss | 0.71, 1.09 for 8.3, 12.4 | Met on eight cores; not run again on the four that it names | [copies-on-machines-0.4](copies-on-machines-0.4.md) |
+| `one-show-16` in servers: a third of `full-only`'s | 0.6 and 0.7, at half the size | **Missed** | [lazy-servers](../decisions/lazy-servers.md) |
+| `one-show-32`, likewise | Go 0.4; Node.js 0.5 to 1.2; Java 0.9 | **Missed** | [lazy-servers](../decisions/lazy-servers.md) |
+| `reprice-16` in all three: under 0.1, in force in 10 s | Go 0; Node.js 0.10, in 10.8 s | **Missed** in servers | [quick-successors](../decisions/quick-successors.md) |
+| `reprice-800`, likewise | 21.7, before the publish was made cheaper | **Missed** | [The publisher's two cores](full-size-copies-0.4.md), and [the release's runs](release-on-machines-0.4.md) |
+| 800 idle nodes hold a publish in 20 s | 33.5 to 36 s | **Missed** | [full-size-copies-0.4](full-size-copies-0.4.md) |
