@@ -6,6 +6,7 @@ These figures are of the commits that each page names. [docs/performance.md](../
 - [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, and again with the waiting room, affinity and backups
 - [full-size-copies-0.4](full-size-copies-0.4.md): the burst, a reprice and the lost site on 200 starved machines
 - [copies-on-machines-0.4](copies-on-machines-0.4.md): bursts, heat, lazy forks, releases and the shop on 32 machines, and verdicts on one
+- [shop-misses-0.4](shop-misses-0.4.md): the targets for chains that are still missed, the designs tried, and what stands in the way
 - [hard-cases-0.4](hard-cases-0.4.md): starved nodes, a silent site and browsers, on an idle machine
 - [full-size-0.4](full-size-0.4.md): where the time goes on 200 machines, with weights and scarce rights: the sale, a lost site and the shop
 - [shop-32-on-machines-0.4](shop-32-on-machines-0.4.md): the shop and a lost site on 32 machines
