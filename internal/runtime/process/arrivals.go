@@ -6,19 +6,17 @@ import (
 
 	"github.com/forktree/forktree/internal/memory/image"
 	"github.com/forktree/forktree/internal/memory/snapshot"
-	"github.com/forktree/forktree/internal/sys/poll"
 )
 
-// arrivalsPeriod is how often a lazy or traced clone is given what has come of the working set.
+// arrivalsPeriod is how often a lazy clone is given what has come of the working set.
 const arrivalsPeriod = 25 * time.Millisecond
 
 // followArrivals spares a lazy clone a fault for each chunk that is already here. On busy cores one takes
-// two waits for a core, where filling it unasked takes microseconds. A traced clone is likewise spared those
-// that are known to be read, and shows only new ones. It returns once the image is whole and the trace is over, and the pager fills the rest.
+// two waits for a core, where filling it unasked takes microseconds. It returns once the image is whole, and the pager fills the rest.
 func (in *instance) followArrivals(img *image.Image) {
 	m := img.Manifest()
 	given, first := snapshot.NewBitmap(m.Chunks()), m.CodeChunks()
-	for ticks := time.Tick(arrivalsPeriod); !poll.Closed(img.Whole()) || in.Touched() != nil; {
+	for ticks := time.Tick(arrivalsPeriod); ; {
 		due, _ := img.WorkingSet()
 		for i, have := range img.Bitmap() {
 			due[i] &= have &^ given[i]
@@ -31,6 +29,8 @@ func (in *instance) followArrivals(img *image.Image) {
 		}
 		select {
 		case <-ticks:
+		case <-img.Whole():
+			return
 		case <-in.gone:
 			return
 		}

@@ -37,7 +37,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	in.kept.echoed = t.platform.Echoes
 	files := jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}
 	b := birth{memory: img, trace: traceOf(spec), hot: hotChunks(img), files: files, premaps: img.IsQuickToMap()}
-	if spec.Trace || !poll.Closed(img.Whole()) {
+	if !poll.Closed(img.Whole()) {
 		b.arriving = img
 	}
 	if spec.Hold != nil {
@@ -88,7 +88,7 @@ type birth struct {
 	hold    func() error       // see runtime.CloneSpec
 	overdue *overdueCalls
 
-	arriving *image.Image // if it was not whole, or the clone is traced
+	arriving *image.Image // unless it was whole
 
 	tap          egress.Tap
 	ahead        time.Duration // its monotonic clocks show that much more than the snapshot's age
