@@ -72,7 +72,7 @@ The second row ran beside a benchmark of ours. `one-show-32` on 32 machines of f
 | As the third | 31.7 | | 37.9 | 41.0 | 10.7 | 27.3 |
 | With faults shared too; a new seed, and 20 to 27% withheld | **40.3** | **32.7** | 39.3 | 42.4 | | |
 
-**In that last pair Node.js lost more than `full-only`,** and the cause is not shown. Its hosts withheld 23% against 20%, which is hardly enough to excuse it. The holders served a third as much in the first 2 s, perhaps since they
+**In that last pair Node.js lost more than `full-only`,** which is [looked into below](#the-last-pair-traced). Its hosts withheld 23% against 20%, which is hardly enough to excuse it. The holders served a third as much in the first 2 s, perhaps since they
 traced. The set came only after 2.6 s, and the clones that had started ahead of it took the cores that the copy needed: most images were whole after 5 to 7 s, against 3 to 4. Before these changes Node.js had
 hardly any lazy clones, so on starved machines this may be a step back. Next to try: no lazy server on a node whose copy waits for a core, and fewer clones at once.
 
@@ -87,6 +87,58 @@ In Go the sites without a holder now served after 1.0 and 1.4 s.
 - **The cores.** Eight starts and a copy leave a node little for requests, and serving slows the copy in turn.
 
 Giving the set unasked has shown no gain in whole runs on machines. By itself, a lazy clone of Node.js whose set was all there took 180, 246 and 238 ms for its start and 300 requests, against 350, 390 and 364.
+
+## The last pair, traced
+
+**The pairs on machines had different holders,** and the fleet's mean hid that. A copy can go no faster than its two holders send.
+
+| Node.js | Withheld from the holders, % | Half of the images whole, s | Half of the sets, s | Answers a second, in the first | Lost, % |
+|---|---|---|---|---|---|
+| The default, 81023 | 11, 4 | 3.9 | 1.5 | 1,810 | 24.8 |
+| The default, 81061 | 35, 15 | 5.8 | 3.0 | 550 | 40.3 |
+| The default, 81023 | 53, 57 | 7.8 | 1.6 | 570 | 31.7 |
+| `full-only`, 81061 | 3, 1 | 3.7 | | 1,700 | 32.7 |
+| `full-only`, 81023 | 18, 60 | 8.3 | | 720 | 54.2 |
+
+So the pair that `full-only` won gave it the best holders of any run, and the pair that it lost by most gave it bad ones. Neither shows the policy. Simulated on the lazy run's own machines and holders, `full-only` loses 33.0% and the default 25.3.
+That does not clear the default, since the model is [a third too hopeful about it](../measurements/simulator-0.4.md). **A fair pair needs the same holders, and has not been run.**
+
+**Where the time goes,** from the events, profiles and logs of runs on one machine, most of them on crowded cores:
+
+- **Learning the set, most of all.** The set is 16 to 22% of Node.js's image, yet the first children could serve only with 28 to 62% of it here. A holder's traced clones take 0.25 to 0.5 s to start, and then need about 100 requests
+  in Node.js and 260 in Java. Each first touch of a chunk waits twice for a core. On one starved holder they had answered some two dozen requests when the trace's 2 s ran out, with 16 misses for each. Its children then started only
+  when 94% of the image had come, which is safe, and gains nothing.
+- **Faults outside the set** took 5 to 24 ms there, and 15 to 85 on machines.
+- **The pager** took a fifth of a lazy node's own processor time, mostly to map small pages for each clone. A whole clone's huge pages are mapped by the kernel.
+- **Rights go to starved nodes.** In the 40.3% run the six nodes with over 40% withheld came to have 29 instances, which answered 6,600 requests in all. `full-only` gave its rights to the nodes that were whole first, and those are the quick ones.
+  The lazy fleet had all 160 instances after 3.6 s, and needed until 7.2 s to carry the load.
+- **Requests stuck behind a fault are not it:** 98% of that run's loss was refusals, and 1.7% late answers. We did not measure the collector again.
+
+**Tried: give a traced clone the chunks that are already in the set,** so that four clones do not each fault on all of it. It is "process: give a traced clone the chunks that are known to be read", which
+"process: leave a traced clone to its own faults again" removed. Its `BenchmarkLearning` has four traced clones sell one show on two crowded cores, in turn:
+
+| | Faults before | With it | Ms to learn, before | With it |
+|---|---|---|---|---|
+| Node.js | 2,800 to 3,300 | 1,100 to 1,400 | 271, 366, 396, 483, 230 | 572, 448, 512, 260, 381 |
+| Java | 5,000 to 6,400 | 2,200 to 2,300 | 416, 365, 426 | 507, 401, 557 |
+
+**We had guessed that fewer faults would be quicker. They were not,** perhaps since each clone now has every chunk of the set mapped, and not only those that it reads. The whole runs had `one-show-16` cut down to two sites of three nodes,
+three instances on each and 3,000 requests a second, on eight cores. Lost, in %; all were valid and kept every promise:
+
+| | Seed | 7b34c59b | With it | `full-only` | Other work on those cores |
+|---|---|---|---|---|---|
+| Node.js | 84101, eight nodes on ten cores | 44.4, 76.0 | 69.2 | | much |
+| | 84111 | 54.2 | 51.3 | 72.2 | much |
+| | 84112 | 26.9 | 19.0 | 34.4 | only beside `full-only` |
+| | 84113 | 15.7 | 13.1 | 22.4 | none |
+| | 84114 | | 22.4 | | none |
+| Java | 84121 | 8.7 | 17.2 | 22.2 | none |
+| | 84122 | cut short; 12.0 after 2 s | 19.7; 14.1 after 2 s | | none |
+
+Node.js gained in each pair, but by less than its runs differ. Java lost, though there the planner also copied to four nodes at once, against three. With no gain by itself, it was not kept.
+**The default beat `full-only` in all four comparisons, at 0.7 to 0.8 of its loss in Node.js and 0.4 in Java. A third is still missed.**
+
+What is left to try is tracing with no faults, from the page table as for Go. A server's shared pages are registered for minor faults so that a freed one does not get its old bytes back, and that would need another guard.
 
 ## Not built
 

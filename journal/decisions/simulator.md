@@ -149,6 +149,7 @@ needed. But five points of processor time make ten times the sale's loss, and we
 that agreement is partly luck: the simulator finds the cliff, and cannot say how far over it a run will be.
 
 `sim --like` now makes this fit from a fleet's report, by processor time alone. No constant of the model was changed.
+[The runs of 0.4](../measurements/simulator-0.4.md) were compared in that way.
 
 ## Random fault schedules
 
