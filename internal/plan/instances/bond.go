@@ -241,6 +241,9 @@ func (p *Pool) countBond(w *Waiter, step int) {
 	if w.Bond.Tied() {
 		p.tied += step
 	}
+	if w.Bond.Overdue {
+		p.heldLong += step
+	}
 	if p.bonds += step; step > 0 && w.Bond.Instance != "" {
 		w.only = p.named(w.Bond.Instance)
 	}
@@ -250,8 +253,13 @@ func (p *Pool) countBond(w *Waiter, step int) {
 }
 
 // serveBonds is serveQueue while any request in the queue has a bond. Within a rank, those that are tied go before new buyers, who can go elsewhere.
+// Those that are overdue go before both, or a buyer who has had to move could wait behind the tied for good.
 func (p *Pool) serveBonds() {
-	if rank := p.queue.Front().Value.(*Waiter).Rank; p.tied > 0 {
+	rank := p.queue.Front().Value.(*Waiter).Rank
+	if p.heldLong > 0 {
+		p.serveThose(func(w *Waiter) bool { return w.Rank == rank && w.Bond != nil && w.Bond.Overdue })
+	}
+	if p.tied > 0 {
 		p.serveThose(func(w *Waiter) bool { return w.Rank == rank && w.Bond.Tied() })
 	}
 	p.serveThose(func(*Waiter) bool { return true })

@@ -86,3 +86,18 @@ func TestBoundRequestsWaitForTheirOwnInstanceAndHoldUpNobody(t *testing.T) {
 		t.Errorf("for a revision that is not here: %+v", o)
 	}
 }
+
+func TestOverdueRequestPassesThoseThatAreBound(t *testing.T) {
+	_, p := boundPool(1)
+	only, bond := p.TakeIdleFor(&route.Bond{Instance: "0"}), &route.Bond{Instance: "0", Affine: true}
+	var log []string
+	p.Enqueue(&Waiter{Request: namedRequest{"new", &log}, Bond: &route.Bond{Affine: true}})
+	p.Enqueue(&Waiter{Request: namedRequest{"bound", &log}, Bond: bond})
+	p.Enqueue(&Waiter{Request: namedRequest{"overdue", &log}, Bond: bond.AsOverdue()})
+	for range 3 {
+		p.Release(only)
+	}
+	if want := []string{"overdue", "bound", "new"}; !slices.Equal(log, want) || p.heldLong != 0 {
+		t.Errorf("got %q, want %q; %d still count as overdue", log, want, p.heldLong)
+	}
+}

@@ -91,6 +91,7 @@ type Pool struct {
 
 	queue       list.List // of *Waiter
 	bonds, tied int       // those in the queue that have one, and of those the ones that are route.Bond.Tied
+	heldLong    int       // and the ones that are route.Bond.Overdue
 	lined       int       // requests that wait at a busy instance
 	running     []running // oldest first
 	shares      fair.Shares

@@ -20,9 +20,18 @@ type Bond struct {
 
 	// Affine says that the buyer will come back to whichever instance answers.
 	Affine bool
+	// Overdue says that a waiting room has held the request for long. It goes before all others of its rank.
+	Overdue bool
 
 	misses int  // tries that found no instance of the revision
 	busy   bool // some node has it, but no room
+}
+
+// AsOverdue returns a copy that names no instance, since that one's node may go on refusing the client its share.
+func (b *Bond) AsOverdue() *Bond {
+	late := *b
+	late.Instance, late.Overdue = "", true
+	return &late
 }
 
 // Tied reports whether there is any instance that will not do. The receiver may be nil.

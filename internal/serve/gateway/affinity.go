@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/fair"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/serve/dispatch"
 	"github.com/forktree/forktree/internal/sys/poll"
@@ -127,12 +128,19 @@ func (r *revisions) numberOf(snapshot string) (number int64) {
 	return number
 }
 
+// overdueMark stands for the instance of a bond that is overdue, which has none.
+const overdueMark = "!"
+
 // withBond returns the call with its request, in two parts.
 func (h handOver) withBond(request []byte, b *route.Bond) (front, rest []byte) {
 	if b == nil {
 		return h.appendHeader(nil), request
 	}
-	return abi.PrependField(h.appendHeader(nil), request, bondHeaders[h.origin], formatBond(b.Revision, b.Instance))
+	instance := b.Instance
+	if b.Overdue {
+		instance = overdueMark
+	}
+	return abi.PrependField(h.appendHeader(nil), request, bondHeaders[h.origin], formatBond(b.Revision, instance))
 }
 
 // bondIn undoes withBond.
@@ -142,7 +150,9 @@ func (f *Function) bondIn(call handOver) *route.Bond {
 		return nil
 	}
 	b := &route.Bond{Affine: f.spec.Load().Affinity == manifest.AffinityCookie}
-	b.Revision, b.Instance = parseBond(value)
+	if b.Revision, b.Instance = parseBond(value); b.Instance == overdueMark {
+		b = b.AsOverdue()
+	}
 	if r := f.revisions.Load().numbered(b.Revision); r != nil {
 		b.Snapshots = [2]string{r.Snapshot, r.former}
 	}
@@ -164,7 +174,7 @@ func (f *Function) chooseWithin(ctx context.Context, client fair.Client, attempt
 	switch {
 	case bond.Instance != "":
 		return route.Choice{Verdict: route.Queue, StartBy: patience}, here.Admitted || here.Lacks
-	case here.Immediate():
+	case here.Immediate(), bond.Overdue && here.Admitted && here.Wait < pool.Never: // which passes the queue
 		return route.AtOnce(here, time.Until(due)), true
 	}
 	f.mu.Lock()

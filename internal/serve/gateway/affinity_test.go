@@ -56,6 +56,16 @@ func TestBondHoldsForOneHopOnly(t *testing.T) {
 	}
 }
 
+func TestBondStaysOverdueAcrossAHop(t *testing.T) {
+	f, _ := bondRound(manifest.AffinityCookie)
+	bond := &route.Bond{Instance: ownInstance, Revision: 7}
+	front, rest := handOver{origin: route.SameSite, function: "shop"}.withBond(abi.AppendRequest(nil, "GET", "/", "shop", nil, nil), bond.AsOverdue())
+	call, _ := parseHandOver(append(front, rest...))
+	if b := f.bondIn(call); b == nil || !b.Overdue || b.Instance != "" || b.Snapshots[0] != "a" {
+		t.Errorf("the bond arrives as %+v", b)
+	}
+}
+
 func BenchmarkBond(b *testing.B) {
 	for _, affinity := range []string{manifest.AffinityNone, manifest.AffinityCookie} {
 		b.Run(affinity, func(b *testing.B) {

@@ -305,10 +305,8 @@ func (f *Function) placeOrHold(
 		if time.Since(began) > min(spec.Timeout, longestHold) {
 			return answer, trouble
 		}
-		// One stall can have a node take a client for a hog, for as long as it asks there. Another node knows nothing of that.
-		if bond := request.Bond; trouble == overShare && bond != nil && time.Since(began) > route.Patience(spec.Deadline, 0) {
-			request.Bond = new(*bond)
-			request.Bond.Instance = ""
+		if request.Bond != nil && time.Since(began) > min(spec.Timeout, longestHold)/3 {
+			request.Bond = request.Bond.AsOverdue()
 		}
 		due = time.Now().Add(spec.Deadline)
 	}
