@@ -125,3 +125,36 @@ In its last step the function must see the bond that the gateway handed on. And 
 | It reads no cookie | All three |
 | It sets cookies rightly, and routes without their revision | All three |
 | It hands no bond on | The last |
+
+## A reading from 7b34c59b
+
+Another model that had written none of the changes read every test that lost or changed lines, up to 77064fe0. These are its verdicts, by reading; it ran only the tests of plan/route, snapshot and test/docs.
+No test was deleted, no scenario or example changed, and no seed, limit or load of a fault test.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestNodeOfTheLastReleaseServesBoundBuyersAndGetsNoKeyThatItWouldLose` | As the section above says. | Stricter than at 7b34c59b. Its first form, at 934ff06e, held buyers to an instance, which no cluster with an old node can now be asked to do. Two small things went: every request has the same name, so an answer to an earlier one would pass, and no cookie jar reads the cookie's attributes. |
+| `TestPlacesOutliveASiteAndTheJoinToken` | After the restart of all nodes it waits for 150 known buyers, and not 100. | The same assertions and load, but **narrower: a fault test's timing changed after a failure, and the product did not.** A newcomer can pass those who have yet to ask again. The manual now allows that, and no test bounds how long it lasts. |
+| test/conformance's "work after the answer" | Each order must be confirmed at once. | Stricter: the last 14 of 70 answers had not been looked at. |
+| test/docs | The known issues have a page, with several tables. | As strict: rows and expected failures must still match one to one, and the README keeps its limit. As before, prose may name an issue that has no test, and it names two. |
+| `TestRequestOutlastsATableThatListsANodeWithNoInstance` | Two more cases. | Stricter. The former two have the same values, and all four keep the bound of one offer for each table. |
+| wasm's `Overrun` | The wait for the pipe has the function's `timeout`, and not 1 ms. | As strict: the request must still be overdue after 1 ms. It reviews the request itself, so its callers no longer go through the timer in `run`; the tests that use `timeOut` do. |
+| `TestEachEndingIsRecordedAsItWas` | Silence must say how far the request got, and a stalled answer is a new case. | Stricter. |
+| `TestArchiveGivesAnotherClusterTheSameShop` | It looks for the name with its quotes. | As strict about a record in the clear. |
+
+| The lab | Verdict |
+|---|---|
+| [Buyers who leave a site take turns to connect](../decisions/leaving-a-site.md) | The same requests are due at the same times, and the wait counts. But a slow link gets far fewer handshakes, and a request that was never sent is lost without breaking promise 3. **So a lost site's figures do not compare with an earlier lab's.** |
+| The checker | It only adds a detail to a message. |
+
+### The product's changes, by the same reading
+
+It found no wrong answer, lost data, or wait or queue without a bound. The linter had no finding, and no six lines were written twice.
+
+| Change | What was looked for | What holds, and what it costs |
+|---|---|---|
+| [A refusal with time to spare](../bugs/bug-refused-with-time-to-spare.md) | A request that goes round for ever | Each refusal closes the window, the deadline ends the tries, and a parked request is in the queue of 4,096. It is routed again only with a new table, so it may wait a period of 25 to 200 ms where it was refused at once. A peer whose queue is full by its count, with a short wait, is also taken for roomy. |
+| [Successors](../decisions/quick-successors.md) | Old nodes, and two names for the same contents | A plain chunk's head is byte for byte that of c03f4e22, and nothing is published beside such a node anyway. A publish seals once, and both copies and any retry of its record use that manifest. A second name only makes an unchanged deploy a new revision, which the manual does not rule out. Sealing a large successor now waits for its base, up to 10 s and the indexing, where the two overlapped. |
+| [Rights in pairs](../decisions/canary.md) | A function that is left with no instance | Only one lone instance ends at a time, and not at the floor, nor while another starts or a right is on its way. |
+| [Spaced requests](../decisions/spaced-requests.md) | A long wait, or an instance that ends meanwhile | The waits end at half of the deadline, 0.5 s, or the time to start by. An instance that has ended gives `ErrNotStarted`, and the request is placed again. No test has that case. |
+| Overdue bonds | A client that marks itself | The gateway drops a client's `Forktree-` headers, and a cookie's instance counts only if it names a member. |
