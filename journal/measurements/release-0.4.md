@@ -53,5 +53,7 @@ no test drops unsynced writes, stays out, since `TestDeploysOutlastAndFollowALos
 The README and `docs/` had 37,208 words at c03f4e22, and 41,837 before this release's edit. They are shorter than the former again.
 The cuts took sentences that transcribed the code: the planner's special cases, the order of signals under scripts, the audit log's
 buffers, and the like. Those were true, and the pages at 7b34c59b still have them. The review of c03f4e22 had found two sentences
-untrue, and both were still there: that no request waits for etcd, though one may for a permit of `connection_limits`, and that no
-test times anything.
+untrue, and both were still there: that no request waits for etcd, though one may for a permit of `connection_limits`, and that no test times anything.
+
+Two other models then read the edit against c03f4e22's text. They found about ten limits and claims that it had cut, five weaker
+promises that the changelog did not name, and a backup step that 0.3.0 cannot follow. Those are mended.
