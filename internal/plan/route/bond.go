@@ -22,6 +22,8 @@ type Bond struct {
 	Affine bool
 	// Overdue says that a waiting room has held the request for long. It goes before all others of its rank.
 	Overdue bool
+	// Insists says that a waiting room will ask again, so the revision does not give way. Under overload no try may reach a node that has it.
+	Insists bool
 
 	misses int  // tries that found no instance of the revision
 	busy   bool // some node has it, but no room
@@ -73,7 +75,7 @@ func (b *Bond) giveWay(trouble Trouble) bool {
 		}
 		return false
 	}
-	if b.misses++; b.misses > MaxForwards && !b.busy {
+	if b.misses++; b.misses > MaxForwards && !b.busy && !b.Insists {
 		b.Revision = 0
 	}
 	return b.misses <= MaxForwards+1

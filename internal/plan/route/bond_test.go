@@ -29,6 +29,16 @@ func TestBondGivesWayAStepAtATime(t *testing.T) {
 	}
 }
 
+func TestBondThatInsistsIsRefusedWithItsRevision(t *testing.T) {
+	a := Attempts{Origin: Client, Bond: &Bond{Instance: "i", Node: "home", Revision: 2, Insists: true}}
+	for a.Begin() {
+		a.Failed(Elsewhere)
+	}
+	if a.Bond.Instance != "" || a.Bond.Revision != 2 {
+		t.Errorf("after its last try the bond is %+v", a.Bond)
+	}
+}
+
 func TestOnlyTheEntryLetsABondGiveWay(t *testing.T) {
 	a := Attempts{Origin: SameSite, Bond: &Bond{Instance: "i"}}
 	if worst, again := a.Failed(Elsewhere); !worst || again || !a.Bond.Tied() {

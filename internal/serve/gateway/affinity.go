@@ -102,13 +102,18 @@ func (r *revisions) sideOf(number int64, request []byte) *revision {
 	if !r.split {
 		return nil
 	}
-	if named := r.numbered(number); named != nil && named.Percent > 0 {
-		return named
+	if r.hasShare(number) {
+		return r.numbered(number)
 	}
 	if kind := string(abi.RequestField(request, []byte("Sec-Fetch-Dest"))); kind != "script" && kind != "style" {
 		return nil
 	}
 	return new(slices.MaxFunc(r.all, func(a, b revision) int { return cmp.Or(a.Percent-b.Percent, cmp.Compare(b.Number, a.Number)) }))
+}
+
+func (r *revisions) hasShare(number int64) bool {
+	named := r.numbered(number)
+	return named != nil && named.Percent > 0
 }
 
 func (r *revisions) numbered(number int64) *revision {

@@ -276,6 +276,7 @@ func (f *Function) placeOrHold(
 		request.Body = body
 	}
 	spec, began, holding := f.spec.Load(), time.Now(), false
+	hold := min(spec.Timeout, longestHold)
 	if x.buyer.calling {
 		defer func() {
 			if f.calls.Add(1); holding || answer.Ran > 0 && time.Since(began)-answer.Ran > spec.Deadline/8 {
@@ -284,6 +285,9 @@ func (f *Function) placeOrHold(
 		}()
 	}
 	for pause := min(spec.Deadline/16, 20*time.Millisecond); ; pause = min(pause*3/2, 250*time.Millisecond) {
+		if b := request.Bond; b != nil { // the hold's last second is longer than any pause, so one try always gives way
+			b.Insists = f.revisions.Load().hasShare(b.Revision) && time.Since(began) < (hold-time.Second)*2/3
+		}
 		answer, trouble = f.place(ctx, x.response, request, route.Client, due, repeatable)
 		if trouble != overloaded && trouble != overShare {
 			return answer, trouble
@@ -302,10 +306,10 @@ func (f *Function) placeOrHold(
 		case <-ctx.Done():
 			return answer, hungUp
 		}
-		if time.Since(began) > min(spec.Timeout, longestHold) {
+		if time.Since(began) > hold {
 			return answer, trouble
 		}
-		if request.Bond != nil && time.Since(began) > min(spec.Timeout, longestHold)/3 {
+		if request.Bond != nil && time.Since(began) > hold/3 {
 			request.Bond = request.Bond.AsOverdue()
 		}
 		due = time.Now().Add(spec.Deadline)
