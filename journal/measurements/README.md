@@ -5,6 +5,7 @@ These figures are of the commits that each page names. [docs/performance.md](../
 - [release-0.4](release-0.4.md): the archive, the package, the demo and what earlier releases stored, each tried
 - [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, and again with the waiting room, affinity and backups
 - [simulator-0.4](simulator-0.4.md): simulated losses beside 21 real ones, with one file of costs
+- [release-on-machines-0.4](release-on-machines-0.4.md): the released build on 292 nodes, in turn with earlier ones
 - [full-size-copies-0.4](full-size-copies-0.4.md): the burst, a reprice and the lost site on 200 starved machines
 - [copies-on-machines-0.4](copies-on-machines-0.4.md): bursts, heat, lazy forks, releases and the shop on 32 machines, and verdicts on one
 - [shop-misses-0.4](shop-misses-0.4.md): the targets for chains that are still missed, the designs tried, and what stands in the way
