@@ -3,7 +3,8 @@
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
 - [release-0.4](release-0.4.md): the archive, the package, the demo and what earlier releases stored, each tried
-- [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, and again with the waiting room, affinity and backups
+- [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, again with the waiting room, affinity and backups, and after the last fixes
+- [promises-0.4](promises-0.4.md): what is new, changed and weaker in the list of promises
 - [simulator-0.4](simulator-0.4.md): simulated losses beside 21 real ones, with one file of costs
 - [release-on-machines-0.4](release-on-machines-0.4.md): the released build on 292 nodes, in turn with earlier ones
 - [full-size-copies-0.4](full-size-copies-0.4.md): the burst, a reprice and the lost site on 200 starved machines

@@ -92,3 +92,82 @@ The judge caught every record that was spoilt to test it, but none of those test
 meanwhile do not count; that left 2 of the 21 in the same record. And a change of revision behind a cut, or with no living instance of the first, is what the manual says.
 
 **Not checked:** a server's `refresh` hook, `opens` and the caps, `done`, a room with callees, a restart of all nodes with a queue standing, a flood's early refusals, and the shops.
+
+## After the last fixes
+
+A model that wrote none of the code ran the checker and its copy once more, and gave the copy the scenarios below. Up to four clusters ran at once, two on each ten cores, beside
+the whole test suite, so no figure here is one of speed. Each seed was new and ran once, and these are all the runs. [The list of promises](promises-0.4.md) was brought up to date beside them.
+
+- **`plain`, `donor` and `rotten`** release a heap of 320 MiB again and again on nodes with two processors. Each release but the first meets a kill, a freeze, a cut, an empty disk or a
+  damaged file at a holder of its base, which is often the publisher. Every gateway then asks for a digest of the whole heap. At the end all nodes are killed, and must serve from their disks.
+  `plain` deploys data that has moved, and refreshes it. `donor` only refreshes, and so does `rotten`, whose only fault is damage.
+- **`hook`** does the same to a Python server with a `refresh` hook and `--input`.
+- **`handback`** sells near and over capacity through three nodes with no room. One address floods a second function with 700 requests a second, a third waits for a full database, and one node is held to one core.
+- **`spaced`** has a server with 40 lanes and 10 permits, whose database does four things at once. It opens a connection for each request.
+- **`pairs`** moves splits and lowers quotas of 3, 5, 6 and 7 on six nodes, under overload and the random faults of `faults`.
+- **`tried`** rolls back at a full quota, as a secret changes.
+
+A traced build prints a line on the paths in question, and is otherwise the same.
+
+| Commit | Scenario | Seed | Requests | Faults | Verdict |
+|---|---|---|---|---|---|
+| 77064fe0 | `faults`, with fencing | 19302 | 55,906 | 24 | Held |
+| 77064fe0 | `queue` | 19303 | 161,953 | 17 | **1 change of revision**, 19 of instance, order broken for 4 |
+| 77064fe0 | `shop-drains` | 19304 | 15,706 | 17 | Held |
+| 77064fe0 | `plain` | 19305 | 10,026 | 24 | Held, in 21 releases |
+| 77064fe0 | `hook` | 19306 | 10,727 | 19 | Held, in 15 refreshes |
+| 77064fe0 | `handback` | 19307 | 113,316 | 14 | Held |
+| 77064fe0 | `spaced` | 19308 | 17,221 | 15 | Held |
+| 77064fe0 | `donor` | 19309 | 9,761 | 22 | Held, in 19 refreshes |
+| 77064fe0 | `pairs`, with fencing | 19312 | 28,322 | 22 | Held |
+| 77064fe0 | `shop` | 19313 | 17,177 | 26 | **One process over the quota, twice:** rollbacks' trials |
+| 77064fe0 | `flood` | 19314 | 13,977 | 0 | Held |
+| 77064fe0 | `churn` | 19315 | 27,249 | 19 | Held |
+| 77064fe0 | `shares` | 19310, 19331, 19332 | 3,974; 4,403; 4,323 | 1 each | **23, 12 and 6 changes of instance** |
+| 7b34c59b | `shares`, in turn with the last two | 19321, 19322 | 4,346; 4,390 | 1 each | **7 and 8 changes of instance** |
+| ddb1ad65, traced | `donor` | 19316 | 4,050 | 9 | Held |
+| ddb1ad65, traced | `handback` | 19317 | 52,246 | 9 | Held |
+| ddb1ad65, traced | `spaced` | 19318 | 6,031 | 4 | Held |
+| a8978edd, traced | `rotten` | 19341 | 4,413 | 11 | Held, in 9 refreshes |
+| a8978edd, traced | `tried` | 19342 | 2,850 | 0 | **One process over the quota, three times:** the same |
+| c03f4e22 | `tried` | 19343 | 2,689 | 0 | Held |
+| a8978edd | `queue` | 19345 | 158,328 | 17 | **5 changes of revision**, of which the judge saw 1; 20 of instance, order broken for 3 |
+| a8978edd | `external`, with fencing | 19346 | 55,272 | 30 | Held |
+| a8978edd | `queue`, with the Go function behind its room split too | 19347 | 160,464 | 16 | No change of revision; **14 of instance, order broken for 9** |
+
+`faults`, `shop`, `shop-drains`, `flood`, `churn` and `external` ran on the unchanged checker. The judge caught every record that was spoilt to test it.
+In no run was an answer wrong, a request run twice, one left unanswered past its bound by a living gateway, or a release confirmed or served before it was on two disks.
+
+| What changed | That it was reached | Result |
+|---|---|---|
+| A request waits for a peer that handed it back | 39 such refusals in the traced run | All requests ended within the bound. With a `deadline` of 1 s, the slowest 429 took 1.9 s |
+| A successor stays uncompressed | Its files had 332 to 335 MiB, and the first one 249 | Every answer was right, and lost or damaged copies were made again |
+| A successor takes its base's chunks | 53,205 chunks as they were sealed, and 54,197 at the second node | The same. Of nine rounds of damage in the traced runs, a donor's read met only one |
+| Two rights or none in a split | With a quota of 6 on six nodes, the older revision got 25 to 45% of the new buyers in three runs. At 7b34c59b it got none in two | The quota held at all 379 counts of `pairs` |
+| Spaced requests | 6,636 turns in the traced run | At most 10 calls were open. 55 of 23,252 requests had their connection refused |
+| The `refresh` hook | 10,289 answers showed refreshes | Each had exactly its revision's |
+| Floods | Three quarters of the flood were refused | Nothing that was refused had run. Buyers beside it lost none of 153 before the faults, and 3 to 5% with them |
+| Weights | The least was 3 | All 4,270 readings were from 1 to 100 |
+
+### What was found
+
+- **A rollback's trial runs beyond the quota.** In `shop`, both extra processes were of the revision that a rollback was about to return to. They lived under 0.5 s and answered no client.
+  In `tried`, each of the three began within 40 ms of a traced trial. c03f4e22 exempted only the trials of deploys and renewals, and tried no Go function for a secret that it reads at run time.
+  The manual now exempts rollbacks too. So the rights are sound, but **the promise is weaker**. The judge was left as it is, and will report this again.
+- **A buyer can change revision while its own is in reach:** 6 of 8,890 steps, in a split function with no waiting room. Behind a room, none of 6,538 did. One came 0.7 s after its site was killed, and one just after its instance had ended on a node that had been frozen.
+  Four were bound to an instance behind a cut, and took 0.3 to 0.9 s; two of those entered at a node that was serving their revision. By the code, a bond gives way after a few tries; we did not trace them.
+  **It is not fixed.** The manual said "an instance in reach", and was changed after the first of these runs to "that a few tries find".
+- **A split's start moves bound buyers,** as before, and in the runs in turn about as often as at 7b34c59b. Those that were looked at came 3 to 12 s after the split, and kept their revision. **It is not fixed,** and the manual now names it.
+- **The door's tail remains.** 16 of 14,120 waiting buyers were passed by more than the judge's limit, the worst by 343. 98.9 to 99.5% of pairs were in order.
+
+### Is the copy's judge as strict?
+
+For the original's promises it is, but that it accepts a 429 `waiting` from any function. In all five records of `queue` and `queue-storm`, only functions with a room gave one.
+The two corrections are to the copy's own rules. Their earlier text was not kept, so those records were judged again without them.
+
+- **Order.** The excuse covers only the time that a buyer's own request hung at a frozen gateway, which is sound. Without it the five runs have 21, 18, 8, 3 and 11 cases, for 2, 18, 4, 3 and 9.
+- **Revisions. This correction is too loose.** It excuses any change during any cut or loss of packets, wherever the instances are. The 28 excused changes of the first three runs had no instance in reach.
+  The four of seed 19345 had, and are counted above. The rule should ask which side of the cut each instance is on.
+
+**Not checked:** that saturation's limit engaged, or that a weight moves buyers; a server that keeps a pool of connections; a large image of a server, or real disks; `opens`, the caps, `done` and a room with callees;
+and a loss of power.
