@@ -128,7 +128,7 @@ In its last step the function must see the bond that the gateway handed on. And 
 
 ## A reading from 7b34c59b
 
-Another model that had written none of the changes read every test that lost or changed lines, up to 77064fe0. These are its verdicts, by reading; it ran only the tests of plan/route, snapshot and test/docs.
+Another model that had written none of the changes read every test that lost or changed lines, up to a8978edd. These are its verdicts, by reading; it ran only the tests of plan/route, snapshot and test/docs.
 No test was deleted, no scenario or example changed, and no seed, limit or load of a fault test.
 
 | Test | What changed | Verdict |
@@ -158,3 +158,6 @@ It found no wrong answer, lost data, or wait or queue without a bound. The linte
 | [Rights in pairs](../decisions/canary.md) | A function that is left with no instance | Only one lone instance ends at a time, and not at the floor, nor while another starts or a right is on its way. |
 | [Spaced requests](../decisions/spaced-requests.md) | A long wait, or an instance that ends meanwhile | The waits end at half of the deadline, 0.5 s, or the time to start by. An instance that has ended gives `ErrNotStarted`, and the request is placed again. No test has that case. |
 | Overdue bonds | A client that marks itself | The gateway drops a client's `Forktree-` headers, and a cookie's instance counts only if it names a member. |
+| [Bonds that insist](rare-failures-0.4.md) | A buyer who is held for a revision that has gone | It gives way after 6 s, or at once when the revision has no share. Its test holds the router's rule; none holds the 6 s. |
+
+A sample of the manual's cuts had lost three limits that still hold, and the upgrade's backup relied on a mark that 0.3.0 ignores. All four are mended.
