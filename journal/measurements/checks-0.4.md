@@ -96,3 +96,59 @@ Four tests failed, on crowded cores. None lost data or gave a wrong answer.
 | `TestSuccessorTakesTheMemoryThatWasTouchedForIt` | The test took a whole image for an ended fetch. In between, no memory is yet to be touched, which it read as a kernel that cannot. The node does begin once the fetch ends. | The test waits for that end, and asserts the same. With the gap widened to 100 ms, it failed twice in two runs before, and passed twice after. |
 | `TestCrowdedFleetsComeToAFairRest`, seed 22 | A fleet that was short for a moment let one site claim four places. | [Fixed in the planner](../decisions/lasting-claims.md#a-fleet-that-lacks-one-instance-for-a-moment), and the test is unchanged. |
 | `TestWhatEachReleaseStoredOpensWhole` | Go's build cache was pruned by hand while an old release was being built. | Nothing to fix. |
+
+## Large releases, the upgrade, spacing and splits
+
+A model that wrote none of these changes tried 77064fe0 with the commands, on three voters of one site on one machine. **The whole suite shared the cores throughout,** with a load average of 85 to 140 on 32,
+so times and refusals are noisy. Every checkout's answer was computed again from its specification, and compared with its snapshot's other answers. **None was wrong.**
+
+### Large releases
+
+The checkouts had heaps of 220 MB, and each node was held to one core. Node.js's successors were [plain](../decisions/quick-successors.md), at 299 MB for 181. Go's first kept its size, and a later one took 218 MB for 175.
+Each row ran once in each runtime, at 15 requests a second.
+
+| Tried | Verdict |
+|---|---|
+| A deploy with 1% new data, a refresh through the hook, and rollbacks past both | Held. One request was refused, in Node.js. |
+| The base's stored file damaged in four places, on the publisher before a refresh, and on the second holder before a deploy | Held. Both published, the node logged its bad copy, and the damaged revision served later. |
+| The second holder killed with 30 to 40 MB of its copy written | Held. The third node took the copy, and the command succeeded. |
+| The publisher killed likewise | Held. The command said that the snapshot may not be published, and it was not. The former revision kept serving, and no partial file outlived the restart. |
+| All nodes killed, their caches deleted, and then two rollbacks | Held. Only the kills lost requests, until instances ran again. |
+| A backup under load, a restore onto an empty cluster, a rollback and a further deploy; Node.js only | Held. The checksums of all offers in three plain revisions equal those of the server started by hand. |
+
+### The upgrade from c03f4e22
+
+Both checkouts had heaps of 30 MB and 40 requests a second each, behind a balancer that reads `/readyz`. The first two runs also made the backup, and afterwards deployed both again and rolled back to 0.3's revisions, which held.
+HAProxy's step was not tried.
+
+| Run | Refused with 429 while the nodes were replaced | Of about |
+|---|---|---|
+| First | 14 | 3,200 |
+| Second | 75 | 3,600 |
+| Two more, at the same time on the same cores | 19 and 67 | 4,100 each |
+| Beside those, c03f4e22 restarted as itself | 149 | 4,400 |
+
+No connection failed, and there was no 5xx. **These runs do not show that none is lost.** The control lost more, and the first run also refused requests while no node was being replaced, so we infer that crowded cores were the cause.
+In the second run a voter was stopped 0.4 s after the one before had opened, and warned that etcd could not spare it. So `/readyz` alone does not say that a voter is back.
+
+### What spacing costs
+
+Two Node.js replicas of eight lanes made no outbound call. 7b34c59b and 77064fe0 ran at the same time on the same two cores, six times. Throughput is that of 16 clients who wait for each answer, and the typical request is at 120 a second.
+
+| Limit; the handler takes | Change in throughput, % | Change in the typical request, ms |
+|---|---|---|
+| 20; 50 ms | -5, +1, -11, -4, -3, -5 | +4, +3, +89, -90, +6, +6 |
+| 20; 10 ms, and 200 ms one time in ten | -12, -9, -22, -15, -6, +6 | +7, 0, +32, +27, +3, +19 |
+| 400, which spaces nothing; likewise | +3, -11, +19, +21, -12, -12 | +1, -20, -80, 0, 0, 0 |
+
+An ample limit shows no cost, and that row gives the noise. **A limit under twice the lanes costs a little, though the server never calls the host and the limit covers every lane.** Throughput was lower in 10 pairs of 12.
+So [the claim that a full instance loses no answers](../decisions/spaced-requests.md) is doubtful where handlers' times are uneven, since one slow request spaces the quick ones after it. That was not traced.
+
+### Splits, drains and overload
+
+| Tried | Verdict |
+|---|---|
+| 50/50 and 90/10 at quotas of 3 and 4, begun and ended under load, four times each beside 7b34c59b | At a quota of 3 the second revision now gets buyers, where it got none. Over a split's first 7.5 s, its half was 23 to 29% at a quota of 3 and 33 to 45% at 4, for 0 and 15 to 19%. |
+| The refusals in those runs, of about 12,900 | **159, for 48 at 7b34c59b.** Most came in spells when both clusters refused, and 21 came as one split began. An instance must end before its right can join another, which may be the cause; it was not traced. |
+| Two drains of the node that all buyers enter at, one during a split, at a quota of 3 | 6 of 3,263 were refused, and no buyer with a cookie changed revision. |
+| Four times what the only instance can serve, at a node that has none; three runs beside 7b34c59b | Held. Both served 418 to 455, and the typical refusal took under 1 ms. The slowest 1% of refusals took 211, 107 and 6 ms, for 32, 12 and 5. None took over 216 ms, at a deadline of 250. |
