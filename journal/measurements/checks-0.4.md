@@ -105,12 +105,12 @@ so times and refusals are noisy. Every checkout's answer was computed again from
 ### Large releases
 
 The checkouts had heaps of 220 MB, and each node was held to one core. Node.js's successors were [plain](../decisions/quick-successors.md), at 299 MB for 181. Go's first kept its size, and a later one took 218 MB for 175.
-Each row ran once in each runtime, at 15 requests a second.
+Each row ran once in each runtime, at 15 requests a second. The first seconds after a first deploy or the restore, with no instance yet, refused 12 to 59.
 
 | Tried | Verdict |
 |---|---|
 | A deploy with 1% new data, a refresh through the hook, and rollbacks past both | Held. One request was refused, in Node.js. |
-| The base's stored file damaged in four places, on the publisher before a refresh, and on the second holder before a deploy | Held. Both published, the node logged its bad copy, and the damaged revision served later. |
+| The base's stored file damaged in four places, on the publisher before a refresh, and on the second holder before a deploy | Held. Both published, the node logged its bad copy, and the second of those revisions served again after a rollback. |
 | The second holder killed with 30 to 40 MB of its copy written | Held. The third node took the copy, and the command succeeded. |
 | The publisher killed likewise | Held. The command said that the snapshot may not be published, and it was not. The former revision kept serving, and no partial file outlived the restart. |
 | All nodes killed, their caches deleted, and then two rollbacks | Held. Only the kills lost requests, until instances ran again. |
