@@ -48,7 +48,7 @@ once, and counts as such a miss. Traces showed that at a split's end. That it ca
 
 A request that a waiting room holds now keeps a revision that has a share for its first 6 s, and asks again. **The price:** if that revision has no instance anywhere,
 such a buyer waits those 6 s, and newcomers wait at that node meanwhile. A model that read the change found that, and that a short `timeout` could skip the last try, which is fixed.
-Without a waiting room nothing changed, since the only other answer would be a 429.
+Without a waiting room nothing changed, since the only other answer would be a 429. The test then passed 17 runs of 17, beside a full suite. That is too few to prove the fix.
 
 ## What remains
 
