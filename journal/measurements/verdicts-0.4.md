@@ -1,16 +1,19 @@
 # Verdicts for 0.4
 
-Every target of this release, with its latest figure. No run on this page gave a wrong answer or broke a promise.
+Every target of this release, with its latest figure. All runs on this page were valid, and none gave a wrong answer or broke a promise.
+
+**The on-sale lost nothing with the defaults, in ten runs of Node.js and Java.** At one request at a time Node.js misses, in two runs of five. The shop meets its targets on one machine, in one run each.
+Nothing meets its target at full size, and most targets for copies are missed. **One figure is worse than at c03f4e22:** the cost of `burst-16` is 1.85 for 1.4, and we did not trace why.
 
 ## The runs
 
-Virtual machines of 32 AMD EPYC cores that ran nothing else, though their hosts had other tenants. Defaults are the shipped ones, the seeds are new, and there was no warm-up. Every run is listed.
-The command is `forktree-lab bench scenarios/NAME.yaml --standby on --seed SEED`, without `--standby` for `burst-16` and `one-show-16`. "Default" is `--concurrency default`.
+Three virtual machines, one for each table, of 32 AMD EPYC cores that ran nothing else, though their hosts had other tenants. Defaults are the shipped ones, the seeds are new, and there was no warm-up. Every run is listed.
+The command is `forktree-lab bench scenarios/[hard/]NAME.yaml --standby on --seed SEED`, without `--standby` for `burst-16` and `one-show-16`. "Default" is `--concurrency default`.
 In a shop, p99 and cost are the busiest function's. "Withheld" is the host's share of the cores in the scored window, which c03f4e22's lab does not report.
 
 ### c03f4e22 and 7b34c59b, in turn
 
-`waves-12`, `shared-callee-8`, `retry-storm-12` and `slow-uplink-12` ran side by side, on 5, 8, 8 and 10 cores of their own. The hour ran out before `burst-16`.
+c03f4e22 ran on the first three seeds only. `waves-12`, `shared-callee-8`, `retry-storm-12` and `slow-uplink-12` ran side by side, on 5, 8, 8 and 10 cores of their own.
 
 | Run | Commit | Seed | Lost, % | p99, ms | Cost | Cores busy, % | Withheld, % | Deploy, s | |
 |---|---|---|---|---|---|---|---|---|---|
@@ -61,6 +64,77 @@ In a shop, p99 and cost are the busiest function's. "Withheld" is the host's sha
 | `waves-12`, Go | 7b34c59b | 91102 | 0 | 108 | 5.75 | 33 | 0.1 | 6 |  |
 | `waves-12`, Go | 7b34c59b | 91103 | 0 | 112.1 | 5.74 | 34 | 0.4 | 7 |  |
 
+### c03f4e22 and a776eca5, in turn
+
+`shop-stranded-16`, `shop-many-lanes-16` and `chain-wake-12` ran side by side on ten cores each, while the last two cores ran the comparison with nginx. `shop-silent-site-16` had all 32.
+
+| Run | Commit | Seed | Lost, % | p99, ms | Cost | Cores busy, % | Withheld, % | Deploy, s | |
+|---|---|---|---|---|---|---|---|---|---|
+| `browsers-16`, Node.js, default | a776eca5 | 91203 | 0.045 | 103.2 | 0.99 | 58 | 1.8 | 20 |  |
+| `burst-16`, Go | c03f4e22 | 91201 | 11.968 | 202.6 | 1.48 | 51 |  | 8 |  |
+| `burst-16`, Go | c03f4e22 | 91202 | 7.699 | 174.4 | 1.40 | 46 |  | 5 |  |
+| `burst-16`, Go | c03f4e22 | 91203 | 7.149 | 169.6 | 1.38 | 45 |  | 6 |  |
+| `burst-16`, Go | a776eca5 | 91201 | 8.135 | 173.1 | 1.83 | 48 | 1.4 | 6 |  |
+| `burst-16`, Go | a776eca5 | 91202 | 6.984 | 180.5 | 1.87 | 45 | 0.2 | 6 |  |
+| `burst-16`, Go | a776eca5 | 91203 | 6.411 | 172.3 | 1.85 | 45 | 0.2 | 6 |  |
+| `burst-16`, Go, `full-only` | a776eca5 | 91201 | 6.644 | 172 | 1.84 | 46 | 0.2 | 5 |  |
+| `burst-16`, Go, `lazy-only` | a776eca5 | 91201 | 6.642 | 170.4 | 1.86 | 46 | 0.1 | 5 |  |
+| `burst-16`, Go, `random` | a776eca5 | 91201 | 6.859 | 174.3 | 1.85 | 46 | 0.2 | 6 |  |
+| `chain-wake-12` | a776eca5 | 91202 | 3.734 | 248.5 | 34.24 | 31 | 0 | 22 |  |
+| `shop-many-lanes-16` | a776eca5 | 91202 | 10.8 | 265.3 | 3.55 | 80 | 0.1 | 22 | 0.658 at dead nodes |
+| `shop-silent-site-16` | a776eca5 | 91203 | 0.761 | 148.7 | 3.74 | 24 | 0.1 | 14 | 0.761 at dead nodes |
+| `shop-stranded-16` | a776eca5 | 91202 | 7.662 | 239.5 | 1.82 | 77 | 0.1 | 21 | 0.827 at dead nodes |
+
+`go test ./test/cost -run - -bench 'BesideNginx/server|Refusal$' -benchtime 1x -count 3` gave these µs of CPU. The second line of each is of 270f154e, on two cores of a machine with a load average near 300.
+We take it for noise, since nginx and the node did not meet the same crowd, but it shows that the cost of a hop and of a refusal can be far higher there.
+
+| | | nginx | A node | With a hop |
+|---|---|---|---|---|
+| 1,100 a second | quiet | 109, 107, 94 | 178, 178, 177 | 309, 306, 309 |
+| | crowded | 91, 96, 92 | 195, 170, 162 | 301, 261, 333 |
+| Saturated | quiet | 65, 77, 61 | 99, 110, 101 | 202, 209, 222 |
+| | crowded | 53, 53, 53 | 102, 93, 92 | 336, 243, 272 |
+| A refusal: new buyers; 5,000 in turn | quiet | 13.8, 9.8, 9.0 | 18.4, 19.7, 16.6; 18.0, 17.4, 18.8 | |
+| | crowded | 14.3, 15.9, 16.8 | 58, 53, 47; 58, 69, 33 | |
+
+### 7b34c59b and 77064fe0, in turn
+
+The stranded shop had [once lost 22%](shop-misses-0.4.md), after a change to routing. **These pairs show no regression.** It ran beside `shop-many-lanes-16` and `slow-uplink-12`, on ten cores each.
+The on-sale's fifth seed is here, so it is of a later commit than the other four. "In force" is for the small change, and then for the whole one.
+
+| Run | Commit | Seed | Lost, % | p99, ms | Cost | Cores busy, % | Withheld, % | Deploy, s | |
+|---|---|---|---|---|---|---|---|---|---|
+| `one-show-16`, Java | 77064fe0 | 91303 | 19.793 | 213.6 | 2.06 | 75 | 0.8 | 24 |  |
+| `one-show-16`, Java, `full-only` | 77064fe0 | 91303 | 29.952 | 211.3 | 1.79 | 72 | 3.1 | 24 |  |
+| `one-show-16`, Node.js | 77064fe0 | 91303 | 15.712 | 215.8 | 2.04 | 82 | 0.8 | 35 |  |
+| `one-show-16`, Node.js, `full-only` | 77064fe0 | 91303 | 30.943 | 215.6 | 1.82 | 74 | 3.4 | 36 |  |
+| `onsale-16`, Go | 77064fe0 | 91303 | 0 | 11.9 | 1.35 | 32 | 0.1 | 6 |  |
+| `onsale-16`, Java | 77064fe0 | 91301 | 0 | 45.4 | 1.85 | 56 | 0.6 | 26 |  |
+| `onsale-16`, Java, default | 77064fe0 | 91301 | 0 | 8.3 | 0.60 | 41 | 0.2 | 22 |  |
+| `onsale-16`, Node.js | 77064fe0 | 91301 | 0 | 54.4 | 1.77 | 67 | 0.3 | 22 |  |
+| `onsale-16`, Node.js, default | 77064fe0 | 91301 | 0 | 10.8 | 0.61 | 34 | 0.1 | 20 |  |
+| `reprice-16`, Go | 77064fe0 | 91302 | 0 | 18.1 | 1.60 | 41 | 0.1 | 6 | in force: 3 s; in force: 5.8 s |
+| `reprice-16`, Java | 77064fe0 | 91302 | 10.273 | 171 | 2.53 | 77 | 2.2 | 28 | in force: 4.6 s; in force: not by the end |
+| `reprice-16`, Node.js | 77064fe0 | 91302 | 0.206 | 189.8 | 2.02 | 70 | 0.9 | 27 | in force: 5.3 s; in force: 13 s |
+| `shop-many-lanes-16` | 7b34c59b | 91301 | 7.11 | 250.5 | 3.22 | 79 | 0.2 | 22 | 0.63 at dead nodes |
+| `shop-many-lanes-16` | 7b34c59b | 91302 | 6.373 | 267.2 | 3.33 | 80 | 0.1 | 17 | 0.585 at dead nodes |
+| `shop-many-lanes-16` | 7b34c59b | 91303 | 5.779 | 238.4 | 3.14 | 78 | 0.1 | 18 | 0.904 at dead nodes |
+| `shop-many-lanes-16` | 77064fe0 | 91301 | 5.744 | 249.3 | 3.06 | 76 | 0.1 | 22 | 0.691 at dead nodes |
+| `shop-many-lanes-16` | 77064fe0 | 91302 | 2.255 | 239.6 | 3.17 | 71 | 0 | 21 | 0.554 at dead nodes |
+| `shop-many-lanes-16` | 77064fe0 | 91303 | 7.201 | 266.6 | 3.26 | 80 | 0.2 | 19 | 0.773 at dead nodes |
+| `shop-stranded-16` | 7b34c59b | 91301 | 5.536 | 232.4 | 1.76 | 77 | 0.2 | 23 | 0.722 at dead nodes |
+| `shop-stranded-16` | 7b34c59b | 91302 | 5.534 | 233.9 | 1.79 | 74 | 0.1 | 21 | 0.546 at dead nodes |
+| `shop-stranded-16` | 7b34c59b | 91303 | 5.316 | 223.2 | 1.77 | 74 | 0.1 | 22 | 0.711 at dead nodes |
+| `shop-stranded-16` | 77064fe0 | 91301 | 4.699 | 227.4 | 1.77 | 75 | 0.2 | 19 | 0.745 at dead nodes |
+| `shop-stranded-16` | 77064fe0 | 91302 | 0.978 | 207.4 | 1.69 | 66 | 0 | 21 | 0.408 at dead nodes |
+| `shop-stranded-16` | 77064fe0 | 91303 | 4.543 | 221.9 | 1.75 | 77 | 0.1 | 19 | 0.533 at dead nodes |
+| `slow-uplink-12`, Go | 7b34c59b | 91301 | 12.655 | 163.1 | 1.50 | 27 | 0.1 | 5 |  |
+| `slow-uplink-12`, Go | 7b34c59b | 91302 | 12.736 | 140.6 | 1.49 | 28 | 0.1 | 4 |  |
+| `slow-uplink-12`, Go | 7b34c59b | 91303 | 11.323 | 163.5 | 1.51 | 29 | 0.1 | 4 |  |
+| `slow-uplink-12`, Go | 77064fe0 | 91301 | 12.336 | 163.5 | 1.47 | 25 | 0 | 5 |  |
+| `slow-uplink-12`, Go | 77064fe0 | 91302 | 12.632 | 160.6 | 1.45 | 26 | 0 | 4 |  |
+| `slow-uplink-12`, Go | 77064fe0 | 91303 | 11.519 | 161.5 | 1.49 | 30 | 0.1 | 4 |  |
+
 ## Targets
 
 Losses are in per cent. The targets ask for five seeds on one machine, and each row shows how many it has. A figure that is not in the runs above is from the linked page, which names its build.
@@ -69,10 +143,10 @@ Losses are in per cent. The targets ask for five seeds on one machine, and each 
 
 | Target | Figure | Verdict | More, and what stands in the way |
 |---|---|---|---|
-| `onsale-16` at one request at a time, in Node.js: median under 0.1, worst under 1 | 0, 0, 1.31, 1.52 | **Missed** | [Its 96 lanes are full, and each hand-over waits for a core](onsale-servers-0.4.md#with-a-cushion-and-a-larger-young-generation) |
-| The same in Java | 0 in four | Met | |
-| With the default: none lost, p99 under 50 ms | 0 in eight; 9 to 28 ms | Met | [default-concurrency](../decisions/default-concurrency.md) |
-| `step-16` in all three: under 0.5 | 0, one run each | Met, on few seeds | [Go once lost 13 on a host that withheld 11%](onsale-servers-0.4.md#with-a-cushion-and-a-larger-young-generation) |
+| `onsale-16` at one request at a time, in Node.js: median under 0.1, worst under 1 | 0, 0, 0, 1.31, 1.52; c03f4e22 10 to 14 | The median is met, and **the worst is missed** | [Its 96 lanes are full, and each hand-over waits for a core](onsale-servers-0.4.md#with-a-cushion-and-a-larger-young-generation) |
+| The same in Java | 0 in five; c03f4e22 30 to 45 | Met | |
+| With the default: none lost, p99 under 50 ms | 0 in ten; 8 to 28 ms | Met | [default-concurrency](../decisions/default-concurrency.md) |
+| `step-16` in all three: under 0.5 | 0, in one run each | Met, on few seeds | [Go once lost 13 on a host that withheld 11%](onsale-servers-0.4.md#with-a-cushion-and-a-larger-young-generation) |
 | `waves-12` on five cores: under 1 | 0, 0, 0 | Met | [lulls](../decisions/lulls.md) |
 | A start's CPU: 0.6 times c03f4e22's | Node.js 0.86; Java 0.78 | **Missed** | [CRIU and page tables](../decisions/start-cost.md) |
 | Java's deploy: half of c03f4e22's time | 26 s for 73, by medians | Met | [short-warm-ups](../decisions/short-warm-ups.md) |
@@ -81,15 +155,15 @@ Losses are in per cent. The targets ask for five seeds on one machine, and each 
 
 | Target | Figure | Verdict | More, and what stands in the way |
 |---|---|---|---|
-| `starved-16`: under 0.5 | 0.19 | Met | [Earlier: four under 0.1, and an invalid 1.96](hard-cases-0.4.md) |
-| `slow-uplink-12`: under 12.5, p99 under 250 ms | 12.12, 12.33, 12.53; 162 to 166 ms | **Missed** in one run of three | [link-lag](../decisions/link-lag.md) |
-| `sale-800`: under 0.1, p99 under 75 ms | 0.076, 0.137; 77, 121 ms | **Missed** | [A tail of slow machines](full-size-0.4.md), and [the release's runs](release-on-machines-0.4.md) |
-| `site-lost-800`: under 2, and 0.5 in the last second | 5.1, 6.2, 7.3, 9.5; 7.6 and more | **Missed** | [Too few rights for instances that wait for cores](full-size-0.4.md#where-the-time-goes), and [the release's runs](release-on-machines-0.4.md) |
+| `starved-16`: under 0.5 | 0.19 | Met, in one run | [Earlier: four under 0.1, and an invalid 1.96](hard-cases-0.4.md) |
+| `slow-uplink-12`: under 12.5, p99 under 250 ms | 11.3 to 12.7; 141 to 166 ms | **Missed** in four runs of nine, by 0.24 at most | [link-lag](../decisions/link-lag.md) |
+| `sale-800`: under 0.1, p99 under 75 ms | 0.076, 0.137; 77, 121 ms. The release, on 292 nodes: 0.32; 121 ms | **Missed** | [A tail of slow machines](full-size-0.4.md), and [the release's runs](release-on-machines-0.4.md) |
+| `site-lost-800`: under 2, and 0.5 in the last second | 5.1, 6.2, 7.3, 9.5; 7.6 and more. The release, on 292 nodes: 0.90, 1.68; 0.39, 1.58 | **Missed.** The release was not run at full size | [Too few rights for instances that wait for cores](full-size-0.4.md#where-the-time-goes), and [the release's runs](release-on-machines-0.4.md) |
 | A planner of 136 nodes: a tenth of the bytes | 7.9 kB a round for 729 | Met | [planning-messages](../decisions/planning-messages.md) |
 | And under 20% of a core | 26% | **Missed** | [The count of messages](../decisions/planning-tempo.md#136-nodes-again) |
 | 400 nodes: members in 20 s; idle sockets grow linearly | 87 s; 9 for each node | **Missed**; met | [Starved voters](../decisions/large-sites.md#400-nodes) |
 | 4,000 simulated nodes: no planner over half a core | 30% | Met, in one run | [planning-tempo](../decisions/planning-tempo.md#4000-nodes) |
-| The simulator within twice each real loss over 0.5 | Within 26% of two runs of c03f4e22, after fitting | **Not shown** for this release's runs, and it is far too hopeful about the shop | [simulator](../decisions/simulator.md#beside-the-runs-at-full-size) |
+| The simulator within twice each real loss over 0.5 | 13 of 17 | **Missed** | [It is far too hopeful about the shop](simulator-0.4.md) |
 
 ### The shop
 
@@ -100,10 +174,11 @@ Losses are in per cent. The targets ask for five seeds on one machine, and each 
 | `shop-32`, likewise | 0.26 to 4.1; checkouts 2.5 to 45; 0.94 to 4.9 | **Missed** | [The checkout's hold](copies-on-machines-0.4.md#releases-and-the-shop) |
 | `shop-200`: under 1 without dead nodes | 4.6 | **Missed** | [Cores for its chain](full-size-0.4.md#where-the-time-goes) |
 | The three smaller shops without the flag: reported | Not run on the release | **Not shown** | |
-| `shop-stranded-16` and `shop-many-lanes-16` on ten cores: under 6 | 6.4, 10.9; 6.4, 14.6, 15.0 | **Missed** | [One callee's queue](../decisions/calls-between-queues.md), [near-calls](../decisions/near-calls.md#real-processes) |
-| `shop-silent-site-16`: under 1 | 0.79, 0.86 on 32 cores; 61 to 73 on ten | Met on 32 cores, **missed** on the ten that its file asks for | [Ten cores cannot carry it](hard-cases-0.4.md) |
+| `shop-stranded-16` on ten cores: under 6 | 1.0 to 5.5 in six runs, and 7.7; once 22.2 on another machine | **Missed** in two runs of eight | [Almost no slack](shop-misses-0.4.md) |
+| `shop-many-lanes-16`, likewise | 2.3 to 10.8 | **Missed** in four runs of seven | [shop-misses-0.4](shop-misses-0.4.md) |
+| `shop-silent-site-16`: under 1 | 0.76, 0.79, 0.86 on 32 cores; 61 to 73 on ten | Met on 32 cores, **missed** on the ten that its file asks for | [Ten cores cannot carry it](hard-cases-0.4.md) |
 | `retry-storm-12`: under 50 | 48.5, 49.1, 49.6 | Met | [one-deadline](../decisions/one-deadline.md) |
-| `chain-wake-12` on ten cores: under 1 | 3.4 to 4.2 | **Missed** | [Samples wait for each other](../decisions/waking-a-chain.md) |
+| `chain-wake-12` on ten cores: under 1 | 3.7 | **Missed** | [Samples wait for each other](../decisions/waking-a-chain.md) |
 | `shared-callee-8`: orders under 0.5; the crawl gets 85% of what is left | 0.05, 0.08, 0.10; it loses 70.9 where the floor is about 70, so it gets about 97% | Met | [one-deadline](../decisions/one-deadline.md) |
 | Connection permits are shared (PA6) | Under 1 in five runs of six | **Missed** | [spaced-requests](../decisions/spaced-requests.md) |
 
@@ -114,10 +189,10 @@ Losses are in per cent. The targets ask for five seeds on one machine, and each 
 | A crowd's CPU: 1.5 times nginx's, one handshake each | 1.27 to 1.47; 6,000 for 6,000 | Met | [crowds](../decisions/crowds.md) |
 | 15,000 idle connections: all kept, under 40 KB | 23.5 KB | Met | [one-http2](../decisions/one-http2.md#numbers) |
 | 3,000 handshakes in 2 s, 400 ms away: none cut off | A test holds 60 to that, with a budget to match | **Not shown** at that size | [crowds](../decisions/crowds.md) |
-| `browsers-16`: under 0.1 | Go 0 | **Missed** in two earlier runs of six | [copies-on-machines-0.4](copies-on-machines-0.4.md#on-one-quiet-machine-of-32-cores), [cheap-browsers](../decisions/cheap-browsers.md) |
-| A server's request: twice nginx's, paced and saturated | 2.0; 1.6 | On the target; met | [one-processor](../decisions/one-processor.md) |
-| A hop: 70 µs | 80 to 100 | **Missed** | [Waking threads](../decisions/one-processor.md#a-hop-and-a-large-answer-again) |
-| A refusal: 1.5 times nginx's | 1.2 to 2.5 | **Missed** | [cheap-refusals](../decisions/cheap-refusals.md) |
+| `browsers-16`: under 0.1 | Go 0; Node.js 0.045 | Met here, in one run each; **missed** in two earlier runs of six | [copies-on-machines-0.4](copies-on-machines-0.4.md#on-one-quiet-machine-of-32-cores), [cheap-browsers](../decisions/cheap-browsers.md) |
+| A server's request: twice nginx's, paced and saturated | 1.66; 1.56 | Met | [one-processor](../decisions/one-processor.md) |
+| A hop: 70 µs | 108 | **Missed** | [Waking threads](../decisions/one-processor.md#a-hop-and-a-large-answer-again) |
+| A refusal: 1.5 times nginx's | 1.9 | **Missed** | [cheap-refusals](../decisions/cheap-refusals.md) |
 
 ### Copies and releases
 
@@ -125,10 +200,10 @@ Losses are in per cent. The targets ask for five seeds on one machine, and each 
 |---|---|---|---|
 | `burst-200`: ready in 1.3 times the bare copy, 90% whole in 1.5 | 1.7; 2.6, twice | **Missed** | [Starved machines' own speed](full-size-copies-0.4.md) |
 | `small-sites-burst-24`: under 25 | 28.5, 29.2, 29.9 | **Missed** | [spares](../decisions/spares.md#on-one-machine-both-targets-are-missed) |
-| `burst-16`: a third less than c03f4e22 | 5.9, 6.5, 7.5 for 6.8, 7.1, 10.1 | **Missed** | [spares](../decisions/spares.md#on-one-machine-both-targets-are-missed) |
+| `burst-16`: a third less than c03f4e22 | 8.1, 7.0, 6.4 for 12.0, 7.7, 7.1. On the first seed the three other policies lost 6.6 to 6.9 | **Missed** | [spares](../decisions/spares.md#on-one-machine-both-targets-are-missed) |
 | `uneven-32`: a third of `random`'s loss | 0.71, 1.09 for 8.3, 12.4 | Met on eight cores; not run again on the four that it names | [copies-on-machines-0.4](copies-on-machines-0.4.md) |
-| `one-show-16` in servers: a third of `full-only`'s | 0.6 and 0.7, at half the size | **Missed** | [lazy-servers](../decisions/lazy-servers.md) |
+| `one-show-16` in servers: a third of `full-only`'s | Node.js 0.51; Java 0.66, in one pair each | **Missed** | [lazy-servers](../decisions/lazy-servers.md) |
 | `one-show-32`, likewise | Go 0.4; Node.js 0.5 to 1.2; Java 0.9 | **Missed** | [lazy-servers](../decisions/lazy-servers.md) |
-| `reprice-16` in all three: under 0.1, in force in 10 s | Go 0; Node.js 0.10, in 10.8 s | **Missed** in servers | [quick-successors](../decisions/quick-successors.md) |
-| `reprice-800`, likewise | 21.7, before the publish was made cheaper | **Missed** | [The publisher's two cores](full-size-copies-0.4.md), and [the release's runs](release-on-machines-0.4.md) |
-| 800 idle nodes hold a publish in 20 s | 33.5 to 36 s | **Missed** | [full-size-copies-0.4](full-size-copies-0.4.md) |
+| `reprice-16` in all three: under 0.1, in force in 10 s | Go 0, in 5.8 s; Node.js 0.21, in 13 s; Java 10.3, in over 18 s | Met in Go, in one run; **missed** in both servers | [quick-successors](../decisions/quick-successors.md) |
+| `reprice-800`, likewise | 21.7, before the publish was made cheaper. The release, on 292 nodes: 0.52, in 9.4 s | **Missed** | [The publisher's two cores](full-size-copies-0.4.md), and [the release's runs](release-on-machines-0.4.md) |
+| 800 idle nodes hold a publish in 20 s | 33.5 to 36 s. The release, on 292 nodes: 20 to 31 s | **Missed** | [full-size-copies-0.4](full-size-copies-0.4.md) |
