@@ -2,6 +2,7 @@
 
 These figures are of the commits that each page names. [docs/performance.md](../../docs/performance.md) has the present ones.
 
+- [verdicts-0.4](verdicts-0.4.md): every target of 0.4, met or missed, and the last runs on one quiet machine
 - [release-0.4](release-0.4.md): the archive, the package, the demo and what earlier releases stored, each tried
 - [promise-checks-0.4](promise-checks-0.4.md): the promises under faults, after the work on fencing, rights, routing and calls, again with the waiting room, affinity and backups, and after the last fixes
 - [promises-0.4](promises-0.4.md): what is new, changed and weaker in the list of promises
