@@ -2,7 +2,7 @@
 
 Every target of this release, with its latest figure. All runs on this page were valid, and none gave a wrong answer or broke a promise.
 
-**The on-sale lost nothing with the defaults, in ten runs of Node.js and Java.** At one request at a time Node.js misses, in two runs of five. The shop meets its targets on one machine, in one run each.
+**The on-sale lost nothing with the defaults, in ten runs of Node.js and Java.** At one request at a time Node.js misses, in two runs of five. `shop-16` and `shop-faults-16` meet their targets, in one run each.
 Nothing meets its target at full size, and most targets for copies are missed. **One figure is worse than at c03f4e22:** the cost of `burst-16` is 1.85 for 1.4, and we did not trace why.
 
 ## The runs
@@ -113,9 +113,9 @@ The on-sale's fifth seed is here, so it is of a later commit than the other four
 | `onsale-16`, Java, default | 77064fe0 | 91301 | 0 | 8.3 | 0.60 | 41 | 0.2 | 22 |  |
 | `onsale-16`, Node.js | 77064fe0 | 91301 | 0 | 54.4 | 1.77 | 67 | 0.3 | 22 |  |
 | `onsale-16`, Node.js, default | 77064fe0 | 91301 | 0 | 10.8 | 0.61 | 34 | 0.1 | 20 |  |
-| `reprice-16`, Go | 77064fe0 | 91302 | 0 | 18.1 | 1.60 | 41 | 0.1 | 6 | in force: 3 s; in force: 5.8 s |
-| `reprice-16`, Java | 77064fe0 | 91302 | 10.273 | 171 | 2.53 | 77 | 2.2 | 28 | in force: 4.6 s; in force: not by the end |
-| `reprice-16`, Node.js | 77064fe0 | 91302 | 0.206 | 189.8 | 2.02 | 70 | 0.9 | 27 | in force: 5.3 s; in force: 13 s |
+| `reprice-16`, Go | 77064fe0 | 91302 | 0 | 18.1 | 1.60 | 41 | 0.1 | 6 | in force: 3 s; 5.8 s |
+| `reprice-16`, Java | 77064fe0 | 91302 | 10.273 | 171 | 2.53 | 77 | 2.2 | 28 | in force: 4.6 s; not by the end |
+| `reprice-16`, Node.js | 77064fe0 | 91302 | 0.206 | 189.8 | 2.02 | 70 | 0.9 | 27 | in force: 5.3 s; 13 s |
 | `shop-many-lanes-16` | 7b34c59b | 91301 | 7.11 | 250.5 | 3.22 | 79 | 0.2 | 22 | 0.63 at dead nodes |
 | `shop-many-lanes-16` | 7b34c59b | 91302 | 6.373 | 267.2 | 3.33 | 80 | 0.1 | 17 | 0.585 at dead nodes |
 | `shop-many-lanes-16` | 7b34c59b | 91303 | 5.779 | 238.4 | 3.14 | 78 | 0.1 | 18 | 0.904 at dead nodes |
