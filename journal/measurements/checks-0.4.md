@@ -152,3 +152,10 @@ So [the claim that a full instance loses no answers](../decisions/spaced-request
 | The refusals in those runs, of about 12,900 | **159, for 48 at 7b34c59b.** Most came in spells when both clusters refused, and 21 came as one split began. An instance must end before its right can join another, which may be the cause; it was not traced. |
 | Two drains of the node that all buyers enter at, one during a split, at a quota of 3 | 6 of 3,263 were refused, and no buyer with a cookie changed revision. |
 | Four times what the only instance can serve, at a node that has none; three runs beside 7b34c59b | Held. Both served 418 to 455, and the typical refusal took under 1 ms. The slowest 1% of refusals took 211, 107 and 6 ms, for 32, 12 and 5. None took over 216 ms, at a deadline of 250. |
+
+## The upgrade again, on quiet cores
+
+The 429s of those upgrades were the crowding. At 42f23c9c, three clusters with eight idle cores each went from c03f4e22 node by node, while a Go and a Node.js checkout sold.
+All 9,405 requests were answered rightly, and the slowest took 51 ms.
+
+The reproductions of PA1, PA2, PA4, PA5 and PA8 are right at that commit. PA7's still reports one message of four: a server's 103 does not reach a client in HTTP/1.1, as the manual says.

@@ -188,7 +188,7 @@ Losses are in per cent. The targets ask for five seeds on one machine, and each 
 |---|---|---|---|
 | A crowd's CPU: 1.5 times nginx's, one handshake each | 1.27 to 1.47; 6,000 for 6,000 | Met | [crowds](../decisions/crowds.md) |
 | 15,000 idle connections: all kept, under 40 KB | 23.5 KB | Met | [one-http2](../decisions/one-http2.md#numbers) |
-| 3,000 handshakes in 2 s, 400 ms away: none cut off | A test holds 60 to that, with a budget to match | **Not shown** at that size | [crowds](../decisions/crowds.md) |
+| 3,000 handshakes in 2 s, 400 ms away: none cut off | None of 3,000 in three runs at 42f23c9c, with the buyers on the nodes' two cores | Met | [crowds](../decisions/crowds.md) |
 | `browsers-16`: under 0.1 | Go 0; Node.js 0.045 | Met here, in one run each; **missed** in two earlier runs of six | [copies-on-machines-0.4](copies-on-machines-0.4.md#on-one-quiet-machine-of-32-cores), [cheap-browsers](../decisions/cheap-browsers.md) |
 | A server's request: twice nginx's, paced and saturated | 1.66; 1.56 | Met | [one-processor](../decisions/one-processor.md) |
 | A hop: 70 µs | 108 | **Missed** | [Waking threads](../decisions/one-processor.md#a-hop-and-a-large-answer-again) |
