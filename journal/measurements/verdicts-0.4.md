@@ -149,7 +149,8 @@ The on-sale's fifth seed is here, so it is of a later commit than the other four
 That fits [keeping what was busy](../decisions/lulls.md) for `idle`, which is what carries the waves. We did not turn that rule off to prove it.
 
 Both shops without the flag, at seed 91402, were cut off by our own limit of 200 s. They were run again on another machine of 32 cores, which was 81 and 73% busy, with 6 and 3% withheld, and lost 23.5 and 9.8%.
-c03f4e22's manual has 8.5 and 12.5 for the first, and 6.3 for the second; [earlier runs](shop-on-one-machine.md) lost up to 57 on starved hosts. These are not pairs, so they leave a regression open.
+c03f4e22's manual has 8.5 and 12.5 for the first, and 6.3 for the second; [earlier runs](shop-on-one-machine.md) lost up to 57 on starved hosts. That looked like a regression, so we ran two pairs of `shop-16` in turn, at seeds 91501 and 91502.
+The release lost 2.1 and 1.1%, with under 1% withheld, and c03f4e22 6.4 and 12.8; of checkouts, 19 and 10 for 58 and 68. So we put the 23.5 down to its host.
 
 ## Targets
 
@@ -189,7 +190,7 @@ Losses are in per cent. The targets ask for five seeds on one machine, and each 
 | `shop-faults-16`: under 0.4 and 1 for each without dead nodes, and 1 with them | 0.045, 0.001, 0.029; checkouts 0.39, 0.01, 0.17; 0.72, 0.91, 0.81 | Met, in three runs | |
 | `shop-32`, likewise | 0.26 to 4.1; checkouts 2.5 to 45; 0.94 to 4.9 | **Missed** | [The checkout's hold](copies-on-machines-0.4.md#releases-and-the-shop) |
 | `shop-200`: under 1 without dead nodes | 4.6 | **Missed** | [Cores for its chain](full-size-0.4.md#where-the-time-goes) |
-| The three smaller shops without the flag: reported | `shop-16` 23.5, of checkouts 90; `shop-faults-16` 9.8, of checkouts 50. The lab's limits are 0 and 0.5. `shop-32` was not run so | Reported for two | [One lane of `pricing`, held through its call](shop-on-one-machine.md#why-buyers-are-lost) |
+| The three smaller shops without the flag: reported | `shop-16` 2.1, 1.1, 23.5, of checkouts 19, 10, 90; `shop-faults-16` 9.8, of checkouts 50. The lab's limits are 0 and 0.5. `shop-32` was not run so | Reported for two | [One lane of `pricing`, held through its call](shop-on-one-machine.md#why-buyers-are-lost) |
 | `shop-stranded-16` on ten cores: under 6 | 1.0 to 5.5 in six runs, and 7.7; once 22.2 on another machine | **Missed** in two runs of eight | [Almost no slack](shop-misses-0.4.md) |
 | `shop-many-lanes-16`, likewise | 2.3 to 10.8 | **Missed** in four runs of seven | [shop-misses-0.4](shop-misses-0.4.md) |
 | `shop-silent-site-16`: under 1 | 0.76, 0.79, 0.86 on 32 cores; 61 to 73 on ten | Met on 32 cores, **missed** on the ten that its file asks for | [Ten cores cannot carry it](hard-cases-0.4.md) |
